@@ -348,7 +348,7 @@ check_safeguard expiry-version internal/quorum/batch_delete.go \
 check_safeguard expiry-guard internal/quorum/batch_delete.go \
 	'values[len(operations)].Version != b.guard.Version' 'false'
 check_safeguard median-clock internal/members/wall_time.go \
-	'return now + offsets[(len(offsets)-1)/2], now + offsets[len(offsets)/2]' 'return now, now'
+	'LowerMedian: now + lower, UpperMedian: now + upper' 'LowerMedian: now + 0*lower, UpperMedian: now + 0*upper'
 
 # The quarantine
 check_safeguard quarantine-before-drop internal/repair/quarantine.go \

@@ -22,15 +22,22 @@ func (f *fixture) overlapHistoryRead(call func() error, change func()) error {
 	f.WaitForMessages(held, 1)
 	held.Disable()
 	change()
+	f.waitForReplicas()
 	held.Release()
 	return <-result
+}
+
+// putReplicatedVersion returns once all members have the version, so that its history record cannot overtake it.
+func (f *fixture) putReplicatedVersion(body []byte) catalog.VersionID {
+	defer f.waitForReplicas()
+	return f.putVersion(0, "key", body)
 }
 
 func TestReadThatOverlapsWritesReturnsAnObjectOrTheNewestMarker(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.enableVersioning()
-		removed := f.putVersion(0, "key", []byte("removed"))
-		f.putVersion(0, "key", []byte("old"))
+		removed := f.putReplicatedVersion([]byte("removed"))
+		f.putReplicatedVersion([]byte("old"))
 		marker := f.runDeletes(0, catalog.ConditionalDelete{Key: "key"})[0].MarkerID
 		// This tombstone does not name the marker.
 		f.runDeletes(0, catalog.ConditionalDelete{Key: "key", Version: removed})
@@ -39,7 +46,7 @@ func TestReadThatOverlapsWritesReturnsAnObjectOrTheNewestMarker(t *testing.T) {
 			_, body, err = f.readObject(2, newRoot(), "key")
 			return err
 		}, func() {
-			f.putVersion(0, "key", []byte("new"))
+			f.putReplicatedVersion([]byte("new"))
 			f.runDeletes(0, catalog.ConditionalDelete{Key: "key", Version: marker})
 		})
 		require.NoError(t, err, "the marker was the newest version until the new object was")
@@ -81,7 +88,7 @@ func TestListingThatOverlapsARemovalHasDescendingTimes(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.enableVersioning()
 		f.setClockOffsets(time.Hour, time.Hour, time.Hour)
-		removed := f.putVersion(0, "key", nil)
+		removed := f.putReplicatedVersion(nil)
 		f.setClockOffsets(0, 0, 0)
 		var page *catalog.Page[catalog.ListedVersion]
 		var expected []catalog.VersionID
@@ -90,8 +97,8 @@ func TestListingThatOverlapsARemovalHasDescendingTimes(t *testing.T) {
 			return err
 		}, func() {
 			f.runDeletes(0, catalog.ConditionalDelete{Key: "key", Version: removed})
-			older := f.putVersion(0, "key", nil)
-			expected = []catalog.VersionID{f.putVersion(0, "key", nil), older}
+			older := f.putReplicatedVersion(nil)
+			expected = []catalog.VersionID{f.putReplicatedVersion(nil), older}
 		}))
 		require.Len(t, page.Items, 2)
 		require.Greater(t, page.Items[0].Modified, page.Items[1].Modified)

@@ -23,14 +23,16 @@ func (c *Coordinator) commitOrQueryOthers(ctx context.Context, keys []string, va
 			holders |= value.Holders
 		}
 	}
-	if holders == 0 || !c.cluster.GetConfiguration().IsMajority(c.members.GetVoters()&^holders) {
+	configuration := c.cluster.GetConfiguration()
+	others := configuration.Members &^ holders
+	if holders == 0 || !configuration.IsMajority(others) {
 		return c.commitValues(ctx, values, options)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, ownKeys := make(chan []Value, 1), slices.Clone(keys) // The query can outlast this call.
 	hedge := time.AfterFunc(writeBackHedgeDelay, func() {
-		if committed := c.queryCommitted(ownKeys, c.cluster.GetConfiguration().Members&^holders); committed != nil {
+		if committed := c.queryCommitted(ownKeys, others); committed != nil {
 			answers <- committed
 			cancel()
 		}
