@@ -29,10 +29,11 @@ func (x *exchange) runAttempt(n *node) (err error) {
 	isBodyDue := x.upload.length != 0
 	awaitsContinue := isBodyDue && (!x.upload.isComplete || x.upload.receivedBytes > maxEagerBodyBytes)
 	x.text = x.appendRequestHead(x.text[:0], awaitsContinue)
+	sendTime := time.Now()
 	if err := x.connection.write(x.text); err != nil {
 		return err
 	}
-	for isWhole := !isBodyDue; ; {
+	for isWhole, isFirst := !isBodyDue, true; ; isFirst = false {
 		if isBodyDue && !awaitsContinue {
 			err := x.sendBody()
 			// A node that refuses a body closes the connection, and its response is still readable.
@@ -44,7 +45,9 @@ func (x *exchange) runAttempt(n *node) (err error) {
 		if err := x.head.read(x.connection.reader); err != nil {
 			return err
 		}
-		n.storeTick(&n.responseTick)
+		if n.storeTick(&n.responseTick); isFirst {
+			x.sampleLatency(sendTime)
+		}
 		switch status := x.head.status; {
 		case status >= http.StatusOK:
 			n.recordResponse(status)

@@ -66,9 +66,10 @@ func (b *buffer) release() {
 }
 
 // A retry on a node that is only slow or overloaded costs retryCost. So such retries add at most 2% of the requests, and
-// 20 a second.
+// 20 a second. A node with room may take five times as many of the requests that another has refused.
 const (
 	retryCost        = 50
+	redirectCost     = 10
 	creditPerRequest = 1
 	creditPerTick    = 10
 	maxRetryCredit   = 100 * retryCost
@@ -84,9 +85,9 @@ func (b *retryBudget) addCredit(amount int64) {
 	}
 }
 
-func (b *retryBudget) tryWithdraw() bool {
-	for credit := b.credit.Load(); credit >= retryCost; credit = b.credit.Load() {
-		if b.credit.CompareAndSwap(credit, credit-retryCost) {
+func (b *retryBudget) tryWithdraw(cost int64) bool {
+	for credit := b.credit.Load(); credit >= cost; credit = b.credit.Load() {
+		if b.credit.CompareAndSwap(credit, credit-cost) {
 			return true
 		}
 	}

@@ -186,6 +186,9 @@ func (x *exchange) checkSelection(n *node) error {
 func (x *exchange) failAttempt(cause error) {
 	x.failure, x.isReusable = fmt.Errorf("%s: %w", x.node.url, cause), false
 	x.releaseConnection()
+	if errors.Is(cause, errSilent) || errors.Is(cause, errOverdue) {
+		x.node.recordFailure()
+	}
 	if errors.Is(cause, errSilent) {
 		x.silentNodeCount++
 	} else if !errors.Is(cause, errDisconnected) {

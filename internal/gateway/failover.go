@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"strings"
@@ -101,7 +102,7 @@ func (x *exchange) mustLeaveSlowNode(waitedTicks int64) bool {
 	case x.gateway.tick.Load()-n.successTick.Load() < overdueTicks && waitedTicks < busyNodeFactor*overdueTicks:
 		return false
 	}
-	x.hasLeftSlowNode = x.gateway.retryBudget.tryWithdraw()
+	x.hasLeftSlowNode = x.gateway.retryBudget.tryWithdraw(retryCost)
 	return x.hasLeftSlowNode
 }
 
@@ -118,7 +119,10 @@ const maxTileUploadBytes = record.MaxBodySize + record.MaxBodySize/32
 // mustRetryRefusal decides about a 503. A node that has lost its majority is left in any case, but an overloaded one only
 // within the retry budget.
 func (x *exchange) mustRetryRefusal() bool {
-	n := x.node
+	n, isOverloaded := x.node, x.isSlowDown()
+	if isOverloaded {
+		n.recordFailure()
+	}
 	if !x.mayResend() || !x.hasAlternative(true) {
 		return false
 	}
@@ -127,11 +131,24 @@ func (x *exchange) mustRetryRefusal() bool {
 	}
 	n.requestProbe()
 	mayRetry := x.refusalRetryCount == 0 || x.refusalRetryCount < maxRefusalRetryCount && time.Since(x.startTime) < refusalRetryDuration
-	if mayRetry && x.gateway.retryBudget.tryWithdraw() {
+	cost := int64(redirectCost)
+	if !x.hasAlternativeWithRoom() {
+		// Another overloaded node would only make the client wait for a second refusal.
+		cost, mayRetry = retryCost, mayRetry && !isOverloaded
+	}
+	if mayRetry && x.gateway.retryBudget.tryWithdraw(cost) {
 		x.refusalRetryCount++
 		return true
+	} else if isOverloaded {
+		return false
 	}
 	// The probe's answer arrives within the silence limit.
 	time.Sleep(time.Duration(n.silenceLimit.Load()) * tickInterval)
 	return n.getState() != stateCurrent && x.hasAlternative(true)
+}
+
+// isSlowDown reports whether the bytes that have arrived with x.head show that error.
+func (x *exchange) isSlowDown() bool {
+	body, _ := x.connection.reader.Peek(x.connection.reader.Buffered())
+	return bytes.Contains(body, []byte("<Code>SlowDown</Code>"))
 }

@@ -57,6 +57,8 @@ type Gateway struct {
 	// tick counts the runs of the monitor. Waits are measured in ticks, so that a pause of this process does not look like
 	// a silent node.
 	tick atomic.Int64
+	// lateLimit is the latency in nanoseconds from which a response is late, or 0 before the first samples.
+	lateLimit atomic.Int64
 
 	retryBudget                  retryBudget
 	uploadMemory, downloadMemory memoryBudget

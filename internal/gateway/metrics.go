@@ -109,6 +109,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		addFlag("node_current", "1 if the node answers /-/current with 200.", isResponsive && n.getState() == stateCurrent, labels)
 		addFlag("node_takes_writes", "0 if the node's release predates the gateway.", n.hasProtocol.Load(), labels)
 		addGauge("node_silence_limit_seconds", "Silence after which requests leave the node.", float64(n.silenceLimit.Load())*tickInterval.Seconds(), labels)
+		addGauge("node_latency_seconds", "Recent mean time to a response, without that for loading content.", time.Duration(n.speed.latency.Load()).Seconds(), labels)
+		addGauge("node_share", "Share of its requests that the node gets; below 1 if it is slower than the others.", n.speed.getShare(), labels)
 		addGauge("node_pending_requests", "Requests that the node has yet to answer.", float64(n.pendingCount.Load()), labels)
 		addGauge("node_connections", "Open connections to the node.", float64(n.pool.getOpenCount()), labels)
 	}

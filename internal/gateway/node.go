@@ -66,10 +66,12 @@ type node struct {
 	// refusalCount is the number of responses with 503 since the last success, and refusalTick the time of the last one.
 	refusalCount, refusalTick atomic.Int64
 	probeRequests             chan struct{}
+	speed                     speed
 
 	_ cpu.CacheLinePad
 	// pendingCount is the number of requests that the node has yet to answer. Downloads that wait for their clients do not count.
 	pendingCount atomic.Int64
+	samples      latencySamples
 	_            cpu.CacheLinePad
 	pool         pool
 }
@@ -191,6 +193,12 @@ func (n *node) recordResponse(status int) {
 // finishes requests, each of which ends that state.
 func (n *node) isRefusing() bool {
 	return n.refusalCount.Load() >= minRefusalCount && n.gateway.tick.Load()-n.refusalTick.Load() < countTicks(refusingDuration)
+}
+
+// hasRoom is true for a node that has lately been neither slow nor overloaded.
+func (n *node) hasRoom() bool {
+	refusalTick := n.refusalTick.Load()
+	return n.speed.avoidedShare.Load() == 0 && (refusalTick == 0 || n.gateway.tick.Load()-refusalTick >= countTicks(refusingDuration))
 }
 
 // storeTick leaves the cache line shared while the value does not change.

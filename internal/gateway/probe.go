@@ -148,6 +148,9 @@ func (g *Gateway) runMonitor() {
 		for _, n := range g.getNodes() {
 			n.checkSilence(tick)
 		}
+		if tick%countTicks(shareInterval) == 0 {
+			g.updateShares()
+		}
 	}
 }
 

@@ -21,12 +21,16 @@ var errMalformedResponse = errors.New("the node's response is malformed")
 // responseHead is an interim or final response of a node, up to its body.
 type responseHead struct {
 	status int
-	// headers omits those of the connection, of the framing and of ResumeHeader.
+	// headers omits those of the connection, of the framing and of package gatewayprotocol.
 	headers sigv4.Fields
 	// contentLength is -1 if the header is absent.
 	contentLength    int64
 	resumeToken      string
 	closesConnection bool
+	// contentTime is the value of ContentTimeHeader, or 0.
+	contentTime time.Duration
+	// isDocument means that the body is XML.
+	isDocument bool
 	// date is the value of dateText, which is the last Date header. Most responses repeat that of the previous one.
 	date     time.Time
 	dateText string
@@ -90,11 +94,15 @@ func (h *responseHead) addHeader(name, value string) error {
 		h.closesConnection = h.closesConnection || strings.EqualFold(value, "close")
 	case hasName(gatewayprotocol.ResumeHeader):
 		h.resumeToken = value
+	case hasName(gatewayprotocol.ContentTimeHeader):
+		microseconds, _ := strconv.ParseUint(value, 10, 32) // An invalid value only makes the node look slower.
+		h.contentTime = time.Duration(microseconds) * time.Microsecond
 	case hasName("date") && value != h.dateText:
 		h.date, _ = http.ParseTime(value) // Without a valid date, the client gets that of this host.
 		h.dateText = value
 	case hasName("date"), hasName("server"), hasName(gatewayprotocol.VersionHeader):
 	default:
+		h.isDocument = h.isDocument || value == "application/xml" && hasName("content-type")
 		h.headers = append(h.headers, sigv4.Field{Name: name, Value: value})
 	}
 	return nil

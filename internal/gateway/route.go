@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -38,13 +39,19 @@ func (n *node) getScore(targetHash uint64) uint64 {
 // selectNode returns the best node for the next attempt, or nil if none has the protocol that the request needs.
 func (x *exchange) selectNode() (best *node) {
 	nodes := x.gateway.getNodes()
-	var totalCount, currentCount int64
+	var totalCount int64
+	var totalShare float64
 	for _, n := range nodes {
 		if n.getState() == stateCurrent && !n.isRefusing() {
-			totalCount, currentCount = totalCount+n.pendingCount.Load(), currentCount+1
+			totalCount, totalShare = totalCount+n.pendingCount.Load(), totalShare+n.speed.getShare()
 		}
 	}
-	maxPendingCount := 3*totalCount/(2*max(1, currentCount)) + loadSlack
+	maxPendingCount := int64(1.5*float64(totalCount)/max(1, totalShare)) + loadSlack
+	// A further attempt avoids each node whose share is reduced.
+	var draw uint32
+	if x.attemptCount == 0 {
+		draw = rand.Uint32()
+	}
 	var bestScore uint64
 	for _, n := range nodes {
 		if x.needsProtocol() && !n.hasProtocol.Load() {
@@ -57,6 +64,8 @@ func (x *exchange) selectNode() (best *node) {
 			!n.isRefusing(),
 			// After one silent node, a late probe of another is reason enough to avoid it.
 			x.silentNodeCount == 0 || n.getSilentTicks() <= 1,
+			x.refusalRetryCount == 0 || n.hasRoom(),
+			draw >= n.speed.avoidedShare.Load(),
 			n.pendingCount.Load() <= maxPendingCount,
 		}
 		score := n.getScore(x.targetHash) >> len(preferences)
@@ -78,10 +87,18 @@ func (x *exchange) needsProtocol() bool { return x.isWrite || x.download.hasStar
 // hasAlternative reports whether another responsive node could take the request. With mustBeCurrent, it must also be
 // current and untried.
 func (x *exchange) hasAlternative(mustBeCurrent bool) bool {
-	return len(x.triedNodes) < x.getMaxAttemptCount() && slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool {
-		return n != x.node && n.isResponsive() && (!x.needsProtocol() || n.hasProtocol.Load()) &&
-			(!mustBeCurrent || n.getState() == stateCurrent && !slices.Contains(x.triedNodes, n))
-	})
+	return len(x.triedNodes) < x.getMaxAttemptCount() &&
+		slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, mustBeCurrent) })
+}
+
+func (x *exchange) isAlternative(n *node, mustBeCurrent bool) bool {
+	return n != x.node && n.isResponsive() && (!x.needsProtocol() || n.hasProtocol.Load()) &&
+		(!mustBeCurrent || n.getState() == stateCurrent && !slices.Contains(x.triedNodes, n))
+}
+
+// hasAlternativeWithRoom reports whether the next attempt would go to a node with room.
+func (x *exchange) hasAlternativeWithRoom() bool {
+	return slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, true) && n.hasRoom() })
 }
 
 // getMaxAttemptCount allows each node one attempt, and two more for idle connections that their node has closed.

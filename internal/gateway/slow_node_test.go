@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"plenum/test/xfail"
 )
 
 // A node that has lost most of its CPU time still passes its probes.
@@ -32,5 +30,5 @@ func TestReadsAvoidANodeThatIsMuchSlowerThanTheOthers(t *testing.T) {
 		}
 		requireContent(t, []byte("tile"), c.sendRequest(http.MethodGet, fmt.Sprint("/tiles/", index), nil))
 	}
-	xfail.ExpectFailure(t, "is not less than", func(t require.TestingT) { require.Less(t, slowReadCount.Load(), int64(readCount/20)) })
+	require.Less(t, slowReadCount.Load(), int64(readCount/20))
 }

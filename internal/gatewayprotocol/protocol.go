@@ -59,6 +59,9 @@ const (
 	ResumeHeader = "x-plenum-resume"
 	// AgeHeader has the milliseconds since the gateway received the headers of a write. An object is dated at that moment.
 	AgeHeader = "x-plenum-request-age-ms"
+	// ContentTimeHeader has the microseconds for which a GetObject has loaded content before its response, if those are at
+	// least MinContentTime. A gateway does not count them when it compares the nodes, and omits the header for its client.
+	ContentTimeHeader = "x-plenum-content-us"
 	// OfferHeader has FinalOffer or a handoff token.
 	OfferHeader = "x-plenum-offer"
 	// EarlyPrefixHeader has the start of the final response's body, in Base64.
@@ -79,6 +82,8 @@ const (
 	FinalOffer = "final"
 	// ReleaseByte answers an offer.
 	ReleaseByte = 'R'
+	// MinContentTime spares the usual cached read ContentTimeHeader.
+	MinContentTime = time.Millisecond
 	// MaxReleaseDelay is the time from an offer after which the node authorizes the write again before it uses the release.
 	MaxReleaseDelay = 2 * time.Second
 )

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"plenum/internal/catalog"
+	"plenum/internal/gatewayprotocol"
 	"plenum/internal/quorum"
 )
 
@@ -23,6 +25,7 @@ func (x *exchange) getObject() error {
 		}
 	}
 	var selected catalog.Range
+	var selectionTime time.Time
 	object, stream, err := x.catalog.GetVersion(x.ctx, &x.caller, x.getSource(func(object *catalog.Object, isUnchunked bool) (_ catalog.Range, err error) {
 		if x.resumption != nil {
 			selected, err = x.selectRemainingBytes(object, partNumber)
@@ -32,6 +35,7 @@ func (x *exchange) getObject() error {
 		if err != nil || x.Method == http.MethodHead {
 			return catalog.Range{}, err
 		}
+		selectionTime = time.Now()
 		hasBlobs := object.Size > maxTileBytes || object.PartCount > 0
 		return selected, x.admitResponseBody(selected.Length, isUnchunked || hasBlobs && selected.Length <= quorum.MaxTileRangeBytes)
 	}))
@@ -44,6 +48,9 @@ func (x *exchange) getObject() error {
 	if stream != nil {
 		if x.body, err = stream.Next(); err != nil {
 			return err
+		}
+		if duration := time.Since(selectionTime); duration >= gatewayprotocol.MinContentTime && x.request.IsFromGateway() {
+			x.addHeader(gatewayprotocol.ContentTimeHeader, strconv.FormatInt(duration.Microseconds(), 10))
 		}
 	}
 
