@@ -73,6 +73,7 @@ const (
 	creditPerRequest = 1
 	creditPerTick    = 10
 	maxRetryCredit   = 100 * retryCost
+	maxRetryDebt     = 5 * maxRetryCredit
 )
 
 // retryBudget keeps failovers from adding to an overload.
@@ -93,3 +94,12 @@ func (b *retryBudget) tryWithdraw(cost int64) bool {
 	}
 	return false
 }
+
+// addDebt charges for attempts that have already been made.
+func (b *retryBudget) addDebt(amount int64) {
+	if amount = min(amount, b.credit.Load()+maxRetryDebt); amount > 0 {
+		b.credit.Add(-amount)
+	}
+}
+
+func (b *retryBudget) isInDebt() bool { return b.credit.Load() < 0 }

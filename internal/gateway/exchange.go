@@ -161,6 +161,9 @@ func (x *exchange) runAttempts(acceptResponse func() error) error {
 		if _, isClientError := errors.AsType[*clientError](err); isClientError || errors.Is(err, errDisconnected) || errors.Is(err, errStopped) {
 			return err
 		}
+		if errors.Is(err, errQueued) && !x.tryRedirect() {
+			return newClientError(http.StatusServiceUnavailable, "SlowDown", "gateway: %v; reduce the request rate", err)
+		}
 		if !x.mayResend() || errors.Is(err, errSilent) && !x.hasAlternative(false) {
 			return x.failure
 		}

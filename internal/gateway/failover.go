@@ -36,6 +36,7 @@ var (
 	errSilent       = errors.New("the node answers neither requests nor probes")
 	errOverdue      = errors.New("the node's response is overdue")
 	errRefused      = errors.New("the node has answered 503")
+	errQueued       = errors.New("the request has waited too long for a connection")
 	errDisconnected = errors.New("the client has disconnected, or has not answered a probe")
 	errReplaced     = errors.New("the object has been replaced or deleted since the start of the download")
 	errStopped      = errors.New("the gateway is stopping")
@@ -57,6 +58,8 @@ func (x *exchange) checkWait(waitedTicks int64) error {
 		return errSilent
 	case x.mustLeaveSlowNode(waitedTicks):
 		return errOverdue
+	case x.mustLeaveQueue(waitedTicks):
+		return errQueued
 	}
 	return nil
 }
@@ -70,11 +73,15 @@ func (x *exchange) isClientGone(waitedTicks int64) bool {
 }
 
 func (x *exchange) mustLeaveSilentNode(waitedTicks int64) bool {
-	silentTicks := min(x.node.getSilentTicks(), waitedTicks)
+	n, budget := x.node, &x.gateway.retryBudget
+	silentTicks := min(n.getSilentTicks(), waitedTicks)
 	switch {
-	case silentTicks < x.node.silenceLimit.Load()<<min(x.silentNodeCount, maxSilenceDoublings):
+	case silentTicks < n.silenceLimit.Load()<<min(x.silentNodeCount, maxSilenceDoublings):
+		return silentTicks >= n.getEarlySilenceLimit() && !x.isWrite && x.mayResend() && x.hasAlternativeWithRoom() && budget.tryWithdraw(retryCost)
+	case silentTicks < countTicks(maxSilence) && (budget.isInDebt() || !x.hasAnsweringAlternative()):
 		return false
 	case x.mayResend() && x.hasAlternative(false):
+		n.departureCount.Add(1)
 		return true
 	case x.download.hasStarted || x.upload.isPartlyDiscarded:
 		return silentTicks >= countTicks(transferSilenceTimeout)
@@ -116,35 +123,34 @@ func (x *exchange) isTileWrite() bool {
 // maxTileUploadBytes leaves room for the signatures of an aws-chunked body.
 const maxTileUploadBytes = record.MaxBodySize + record.MaxBodySize/32
 
-// mustRetryRefusal decides about a 503. A node that has lost its majority is left in any case, but an overloaded one only
+// mustRetryRefusal decides about a 503. A node that has lost its majority is left in any case, but a current one only
 // within the retry budget.
 func (x *exchange) mustRetryRefusal() bool {
-	n, isOverloaded := x.node, x.isSlowDown()
-	if isOverloaded {
-		n.recordFailure()
-	}
-	if !x.mayResend() || !x.hasAlternative(true) {
+	n := x.node
+	switch {
+	case n.getState() == stateCurrent && x.isSlowDown():
+		return x.tryRedirect()
+	case !x.mayResend() || !x.hasAlternative(true):
 		return false
-	}
-	if n.getState() != stateCurrent {
+	case n.getState() != stateCurrent:
 		return true
 	}
-	n.requestProbe()
-	mayRetry := x.refusalRetryCount == 0 || x.refusalRetryCount < maxRefusalRetryCount && time.Since(x.startTime) < refusalRetryDuration
-	cost := int64(redirectCost)
-	if !x.hasAlternativeWithRoom() {
-		// Another overloaded node would only make the client wait for a second refusal.
-		cost, mayRetry = retryCost, mayRetry && !isOverloaded
-	}
-	if mayRetry && x.gateway.retryBudget.tryWithdraw(cost) {
-		x.refusalRetryCount++
+	if n.requestProbe(); x.tryRetryRefusal(retryCost) {
 		return true
-	} else if isOverloaded {
-		return false
 	}
 	// The probe's answer arrives within the silence limit.
 	time.Sleep(time.Duration(n.silenceLimit.Load()) * tickInterval)
 	return n.getState() != stateCurrent && x.hasAlternative(true)
+}
+
+// tryRetryRefusal withdraws cost from the retry budget, unless the request has had its retries.
+func (x *exchange) tryRetryRefusal(cost int64) bool {
+	mayRetry := x.refusalRetryCount == 0 || x.refusalRetryCount < maxRefusalRetryCount && time.Since(x.startTime) < refusalRetryDuration
+	if !mayRetry || !x.gateway.retryBudget.tryWithdraw(cost) {
+		return false
+	}
+	x.refusalRetryCount++
+	return true
 }
 
 // isSlowDown reports whether the bytes that have arrived with x.head show that error.

@@ -61,6 +61,7 @@ type Gateway struct {
 	lateLimit atomic.Int64
 
 	retryBudget                  retryBudget
+	overload                     overloadDetector
 	uploadMemory, downloadMemory memoryBudget
 	metrics                      *metrics
 	requestLog                   *requestLog

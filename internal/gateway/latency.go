@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,15 @@ type speed struct {
 }
 
 func (s *speed) getShare() float64 { return 1 - float64(s.avoidedShare.Load())/(1<<32) }
+
+// getEarlySilenceLimit returns the ticks of silence after which a read leaves the node within the retry budget. The
+// silence limit of a slow node grows with its pauses.
+func (n *node) getEarlySilenceLimit() int64 {
+	if n.speed.avoidedShare.Load() == 0 || os.Getenv("PLENUM_EARLY_SILENCE") == "off" {
+		return math.MaxInt64
+	}
+	return countTicks(time.Duration(n.gateway.lateLimit.Load())) + 1
+}
 
 // recordLatency takes one sample.
 func (n *node) recordLatency(latency time.Duration) {

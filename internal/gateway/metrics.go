@@ -75,7 +75,7 @@ func getCauseLabel(cause error) string {
 		return "silent"
 	case errors.Is(cause, errOverdue):
 		return "overdue"
-	case errors.Is(cause, errRefused):
+	case errors.Is(cause, errRefused), errors.Is(cause, errQueued):
 		return "refused"
 	}
 	return "connection"

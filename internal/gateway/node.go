@@ -65,8 +65,10 @@ type node struct {
 	responseTick, successTick atomic.Int64
 	// refusalCount is the number of responses with 503 since the last success, and refusalTick the time of the last one.
 	refusalCount, refusalTick atomic.Int64
-	probeRequests             chan struct{}
-	speed                     speed
+	// departureCount is the number of requests that have left the node for free since it last answered a probe.
+	departureCount atomic.Int64
+	probeRequests  chan struct{}
+	speed          speed
 
 	_ cpu.CacheLinePad
 	// pendingCount is the number of requests that the node has yet to answer. Downloads that wait for their clients do not count.

@@ -78,7 +78,13 @@ func (n *node) runProbes(firstProbe chan struct{}) {
 		if err == nil {
 			n.setSilenceLimit(peak.addSample(time.Since(start), time.Now()))
 			n.storeTick(&n.responseTick)
+			// A node that answers after all has not failed.
+			if count := n.departureCount.Swap(0); time.Since(start) < maxSilence {
+				n.gateway.retryBudget.addDebt(count * retryCost)
+			}
 			n.probeTick.Store(0)
+		} else {
+			n.departureCount.Store(0)
 		}
 		// An overloaded node may answer requests although a probe times out.
 		if isOnlyLate := time.Since(start) >= probeTimeout && n.isResponsive(); err == nil || !isOnlyLate {
@@ -156,6 +162,9 @@ func (g *Gateway) runMonitor() {
 
 func (n *node) checkSilence(tick int64) {
 	silentTicks, limit := n.getSilentTicks(), n.silenceLimit.Load()
+	if early := n.getEarlySilenceLimit(); silentTicks >= early && silentTicks < limit {
+		n.pool.interruptWaits(tick, silentTicks, early)
+	}
 	switch {
 	case silentTicks >= limit:
 		n.pool.interruptWaits(tick, silentTicks, limit)

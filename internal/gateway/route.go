@@ -101,5 +101,12 @@ func (x *exchange) hasAlternativeWithRoom() bool {
 	return slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, true) && n.hasRoom() })
 }
 
+// hasAnsweringAlternative reports whether another node has answered during the silence of this one. Otherwise the cause
+// may be this host or its link.
+func (x *exchange) hasAnsweringAlternative() bool {
+	probeTick := x.node.probeTick.Load()
+	return slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, false) && n.responseTick.Load() > probeTick })
+}
+
 // getMaxAttemptCount allows each node one attempt, and two more for idle connections that their node has closed.
 func (x *exchange) getMaxAttemptCount() int { return len(x.gateway.getNodes()) + 2 }
