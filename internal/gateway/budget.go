@@ -68,8 +68,10 @@ func (b *buffer) release() {
 // A retry on a node that is only slow or overloaded costs retryCost. So such retries add at most 2% of the requests, and
 // 20 a second. A node with room may take five times as many of the requests that another has refused.
 const (
-	retryCost        = 50
-	redirectCost     = 10
+	retryCost    = 50
+	redirectCost = 10
+	// A request that leaves a silent node also discards what that has sent.
+	falseSilenceCost = 2 * retryCost
 	creditPerRequest = 1
 	creditPerTick    = 10
 	maxRetryCredit   = 100 * retryCost
@@ -78,6 +80,11 @@ const (
 
 // retryBudget keeps failovers from adding to an overload.
 type retryBudget struct{ credit atomic.Int64 }
+
+func (g *Gateway) addCredit(amount int64) {
+	g.retryBudget.addCredit(amount)
+	g.silenceBudget.addCredit(amount)
+}
 
 func (b *retryBudget) addCredit(amount int64) {
 	// A full budget is only read, so that requests share its cache line.

@@ -80,7 +80,14 @@ func (x *exchange) serveRequest() (transport.Response, error) {
 		return transport.Response{}, err
 	}
 	x.targetHash = hashTarget(x.request.Target, x.isWrite)
-	x.gateway.retryBudget.addCredit(creditPerRequest)
+	x.gateway.addCredit(creditPerRequest)
+	if !x.isWrite && !isHealthCheck(x.request.Target) {
+		if err := x.gateway.reads.admitRead(); err != nil {
+			return transport.Response{}, err
+		}
+		x.head.contentTime = 0
+		defer func(start time.Time) { x.gateway.reads.finishRead(time.Since(start) - x.head.contentTime) }(time.Now())
+	}
 	var chunk []byte
 	err := x.runAttempts(func() (err error) {
 		x.requestID = x.head.headers.Get(requestIDHeader)
@@ -160,9 +167,6 @@ func (x *exchange) runAttempts(acceptResponse func() error) error {
 		x.failAttempt(err)
 		if _, isClientError := errors.AsType[*clientError](err); isClientError || errors.Is(err, errDisconnected) || errors.Is(err, errStopped) {
 			return err
-		}
-		if errors.Is(err, errQueued) && !x.tryRedirect() {
-			return newClientError(http.StatusServiceUnavailable, "SlowDown", "gateway: %v; reduce the request rate", err)
 		}
 		if !x.mayResend() || errors.Is(err, errSilent) && !x.hasAlternative(false) {
 			return x.failure

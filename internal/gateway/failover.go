@@ -36,7 +36,6 @@ var (
 	errSilent       = errors.New("the node answers neither requests nor probes")
 	errOverdue      = errors.New("the node's response is overdue")
 	errRefused      = errors.New("the node has answered 503")
-	errQueued       = errors.New("the request has waited too long for a connection")
 	errDisconnected = errors.New("the client has disconnected, or has not answered a probe")
 	errReplaced     = errors.New("the object has been replaced or deleted since the start of the download")
 	errStopped      = errors.New("the gateway is stopping")
@@ -58,8 +57,6 @@ func (x *exchange) checkWait(waitedTicks int64) error {
 		return errSilent
 	case x.mustLeaveSlowNode(waitedTicks):
 		return errOverdue
-	case x.mustLeaveQueue(waitedTicks):
-		return errQueued
 	}
 	return nil
 }
@@ -73,14 +70,14 @@ func (x *exchange) isClientGone(waitedTicks int64) bool {
 }
 
 func (x *exchange) mustLeaveSilentNode(waitedTicks int64) bool {
-	n, budget := x.node, &x.gateway.retryBudget
+	n, g := x.node, x.gateway
 	silentTicks := min(n.getSilentTicks(), waitedTicks)
 	switch {
 	case silentTicks < n.silenceLimit.Load()<<min(x.silentNodeCount, maxSilenceDoublings):
-		return silentTicks >= n.getEarlySilenceLimit() && !x.isWrite && x.mayResend() && x.hasAlternativeWithRoom() && budget.tryWithdraw(retryCost)
-	case silentTicks < countTicks(maxSilence) && (budget.isInDebt() || !x.hasAnsweringAlternative()):
+		return silentTicks >= n.getEarlySilenceLimit() && !x.isWrite && x.mayResend() && x.hasAlternativeWithRoom() && g.retryBudget.tryWithdraw(retryCost)
+	case silentTicks < countTicks(maxSilence) && g.silenceBudget.isInDebt():
 		return false
-	case x.mayResend() && x.hasAlternative(false):
+	case x.mayResend() && x.hasAlternative(false) && x.hasAnsweringAlternative():
 		n.departureCount.Add(1)
 		return true
 	case x.download.hasStarted || x.upload.isPartlyDiscarded:
@@ -129,7 +126,9 @@ func (x *exchange) mustRetryRefusal() bool {
 	n := x.node
 	switch {
 	case n.getState() == stateCurrent && x.isSlowDown():
-		return x.tryRedirect()
+		// Another overloaded node would only make the client wait for a second refusal.
+		n.recordFailure()
+		return x.mayResend() && x.hasAlternativeWithRoom() && x.tryRetryRefusal(redirectCost)
 	case !x.mayResend() || !x.hasAlternative(true):
 		return false
 	case n.getState() != stateCurrent:

@@ -60,8 +60,9 @@ type Gateway struct {
 	// lateLimit is the latency in nanoseconds from which a response is late, or 0 before the first samples.
 	lateLimit atomic.Int64
 
-	retryBudget                  retryBudget
-	overload                     overloadDetector
+	// silenceBudget pays for the requests that have left a silent node which then answered.
+	retryBudget, silenceBudget   retryBudget
+	reads                        readWindow
 	uploadMemory, downloadMemory memoryBudget
 	metrics                      *metrics
 	requestLog                   *requestLog
@@ -85,7 +86,8 @@ func New(options Options) (*Gateway, error) {
 	g.metrics = newMetrics(g)
 	g.nodes.Store(new([]*node))
 	g.tick.Store(1)
-	g.retryBudget.credit.Store(maxRetryCredit)
+	g.addCredit(maxRetryCredit)
+	g.reads.admissions = make(chan struct{})
 	var err error
 	g.transport, err = transport.NewServer(transport.Options{
 		NewHandler:         func() transport.Handler { return &exchange{gateway: g} },

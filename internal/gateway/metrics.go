@@ -75,7 +75,7 @@ func getCauseLabel(cause error) string {
 		return "silent"
 	case errors.Is(cause, errOverdue):
 		return "overdue"
-	case errors.Is(cause, errRefused), errors.Is(cause, errQueued):
+	case errors.Is(cause, errRefused):
 		return "refused"
 	}
 	return "connection"
@@ -114,6 +114,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		addGauge("node_pending_requests", "Requests that the node has yet to answer.", float64(n.pendingCount.Load()), labels)
 		addGauge("node_connections", "Open connections to the node.", float64(n.pool.getOpenCount()), labels)
 	}
+	addFlag("overloaded", "1 while the gateway limits its reads in progress.", g.reads.isOverloaded.Load(), nil)
 	addGauge("client_connections", "Open connections of clients.", float64(g.transport.GetConnectionCount()), nil)
 	addGauge("client_connection_limit", "Their limit, after any reduction for the limit on open files.", float64(g.options.MaxConnections), nil)
 	for direction, memory := range map[string]*memoryBudget{"upload": &g.uploadMemory, "download": &g.downloadMemory} {

@@ -1,51 +1,89 @@
 package gateway
 
 import (
+	"net/http"
 	"sync/atomic"
 	"time"
 )
 
-// A node refuses the requests that it cannot serve, but it does not see those that wait for a connection to it.
+// A node refuses the requests that it cannot serve, but it does not see those that wait in this process, for a connection or
+// on a saturated link. So the gateway limits its reads in progress while their delay stays high. A read's delay is its
+// time to the first chunk, without the node's time for loading content. See journal/gateway-slow-nodes.md.
 const (
-	// maxConnectionWait is how long a request waits for a connection during an overload.
-	maxConnectionWait = time.Second
-	// An overload begins when requests have kept exceeding maxConnectionWait for maxBurstDuration, and ends when none has
-	// for overloadGap.
-	maxBurstDuration = 5 * time.Second
-	overloadGap      = 2 * time.Second
+	overloadInterval = 500 * time.Millisecond
+	// An overload begins when the mean delay has exceeded overloadDelay for overloadIntervalCount intervals, which is longer
+	// than a burst of new clients. It ends when that has been below normalDelay for normalIntervalCount.
+	overloadDelay, overloadIntervalCount = 2 * time.Second, 8
+	normalDelay, normalIntervalCount     = overloadInterval / 2, 4
+	// Meanwhile, the reads in progress are at most minWindowSize plus those that end in an interval. The others wait for
+	// at most maxQueueDelay.
+	minWindowSize = 64
+	maxQueueDelay = time.Second
 )
 
-// overloadDetector tells a burst of new clients, which ends by itself, from a queue that stays.
-type overloadDetector struct {
-	// firstTick and lastTick bound the latest series of long waits.
-	firstTick, lastTick atomic.Int64
+// readWindow is the admission of reads.
+type readWindow struct {
+	isOverloaded atomic.Bool
+	// Each value that is received from admissions admits one read, which activeCount then includes.
+	admissions  chan struct{}
+	activeCount atomic.Int64
+	// finishedCount and totalDelay are those of the current interval.
+	finishedCount, totalDelay atomic.Int64
+
+	// Only the monitor uses these. contraryCount is the number of intervals in a row that contradict isOverloaded.
+	meanFinishedCount int64
+	contraryCount     int
 }
 
-// recordLongWait takes a request that has waited for maxConnectionWait, and reports whether it must be refused.
-func (d *overloadDetector) recordLongWait(tick int64) (isOverloaded bool) {
-	if lastTick := d.lastTick.Load(); lastTick < tick {
-		if lastTick == 0 || tick-lastTick > countTicks(overloadGap) {
-			d.firstTick.Store(tick)
-		}
-		d.lastTick.Store(tick)
+// admitRead must be followed by finishRead, unless it returns an error.
+func (w *readWindow) admitRead() error {
+	if !w.isOverloaded.Load() {
+		w.activeCount.Add(1)
+		return nil
 	}
-	return tick-d.firstTick.Load() >= countTicks(maxBurstDuration)
+	select {
+	case <-w.admissions:
+		return nil
+	case <-time.After(maxQueueDelay):
+		return newClientError(http.StatusServiceUnavailable, "SlowDown", "gateway: the read has waited for %v behind others; reduce the request rate", maxQueueDelay)
+	}
 }
 
-// mustLeaveQueue never ends a download that has started or a write that may have taken effect.
-func (x *exchange) mustLeaveQueue(waitedTicks int64) bool {
-	g := x.gateway
-	return x.connection == nil && waitedTicks >= countTicks(maxConnectionWait) && !x.download.hasStarted && !x.write.IsReleased() &&
-		x.node.isResponsive() && g.overload.recordLongWait(g.tick.Load())
+func (w *readWindow) finishRead(delay time.Duration) {
+	w.activeCount.Add(-1)
+	w.finishedCount.Add(1)
+	w.totalDelay.Add(int64(delay))
 }
 
-// tryRedirect takes a request for which its node has no room, and reports whether another attempt must follow. An
-// overloaded node would only make the client wait for a second refusal.
-func (x *exchange) tryRedirect() bool {
-	x.node.recordFailure()
-	x.node.storeTick(&x.node.refusalTick)
-	if !x.mayResend() || !x.hasAlternativeWithRoom() {
+// advance takes each tick, and reports whether isOverloaded has changed.
+func (w *readWindow) advance(tick int64) (hasChanged bool) {
+	hasChanged = tick%countTicks(overloadInterval) == 0 && w.endInterval()
+	for !w.isOverloaded.Load() || w.activeCount.Load() < minWindowSize+w.meanFinishedCount {
+		select {
+		case w.admissions <- struct{}{}:
+			w.activeCount.Add(1)
+		default:
+			return hasChanged
+		}
+	}
+	return hasChanged
+}
+
+func (w *readWindow) endInterval() (hasChanged bool) {
+	count, isOverloaded := w.finishedCount.Swap(0), w.isOverloaded.Load()
+	delay := time.Duration(w.totalDelay.Swap(0) / max(1, count))
+	w.meanFinishedCount = (w.meanFinishedCount + count) / 2
+	isContrary, neededCount := delay > overloadDelay, overloadIntervalCount
+	if isOverloaded {
+		isContrary, neededCount = delay < normalDelay, normalIntervalCount
+	}
+	if w.contraryCount++; !isContrary {
+		w.contraryCount = 0
+	}
+	if w.contraryCount < neededCount {
 		return false
 	}
-	return x.tryRetryRefusal(redirectCost)
+	w.contraryCount = 0
+	w.isOverloaded.Store(!isOverloaded)
+	return true
 }

@@ -80,7 +80,7 @@ func (n *node) runProbes(firstProbe chan struct{}) {
 			n.storeTick(&n.responseTick)
 			// A node that answers after all has not failed.
 			if count := n.departureCount.Swap(0); time.Since(start) < maxSilence {
-				n.gateway.retryBudget.addDebt(count * retryCost)
+				n.gateway.silenceBudget.addDebt(count * falseSilenceCost)
 			}
 			n.probeTick.Store(0)
 		} else {
@@ -150,7 +150,10 @@ func (g *Gateway) runMonitor() {
 			return
 		}
 		tick := g.tick.Add(1)
-		g.retryBudget.addCredit(creditPerTick)
+		g.addCredit(creditPerTick)
+		if g.reads.advance(tick) {
+			g.options.Logger.Warn("overload", "is_overloaded", g.reads.isOverloaded.Load())
+		}
 		for _, n := range g.getNodes() {
 			n.checkSilence(tick)
 		}

@@ -104,8 +104,8 @@ func (x *exchange) hasAlternativeWithRoom() bool {
 // hasAnsweringAlternative reports whether another node has answered during the silence of this one. Otherwise the cause
 // may be this host or its link.
 func (x *exchange) hasAnsweringAlternative() bool {
-	probeTick := x.node.probeTick.Load()
-	return slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, false) && n.responseTick.Load() > probeTick })
+	startTick := x.gateway.tick.Load() - x.node.getSilentTicks()
+	return slices.ContainsFunc(x.gateway.getNodes(), func(n *node) bool { return x.isAlternative(n, false) && n.responseTick.Load() > startTick })
 }
 
 // getMaxAttemptCount allows each node one attempt, and two more for idle connections that their node has closed.

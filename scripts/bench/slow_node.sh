@@ -4,7 +4,7 @@
 # cluster.sh lists more variables.
 #
 #   FAULTS       default "none stalls quota"
-#                stalls  stops the nodes for STALL_PERCENT of the time (default 66), in random periods of up to 60 ms, as a busy hypervisor does
+#                stalls  stops the nodes for STALL_PERCENT of the time (default 66), in random periods of up to STALL_MS (default 60)
 #                quota   confines each by a CPU cgroup to QUOTA_PERCENT (default 60) of the CPU time that it uses without a fault
 #   SLOW_COUNT   number of slow nodes (default 2)
 #   FRONT_ENDS   default "gateway healthy". "healthy" sends the load directly to the other nodes. Also the path of another plenum binary.
@@ -15,20 +15,23 @@ CLUSTER_SIZE=7
 source "$(dirname "$0")/cluster.sh"
 source "$(dirname "$0")/nodes.sh"
 source "$(dirname "$0")/front_ends.sh"
-: "${SLOW_COUNT:=2}" "${STALL_PERCENT:=66}"
+: "${SLOW_COUNT:=2}" "${STALL_PERCENT:=66}" "${STALL_MS:=60}"
 address=127.0.0.1:$((BASE_PORT + 90))
 cgroups=()
 
 # Runs until SIGTERM. The timeout of read is a sleep that starts no process.
 stall_node() {
-  local idle_input delay
+  local idle_input delay signal
   trap 'kill -CONT "$1"; exit' TERM
   exec {idle_input}<> <(:)
   while true; do
-    printf -v delay 0.%06d $((RANDOM % 600 * 100 + 1))
-    kill -STOP "$1" && { read -rt "$delay" -u "$idle_input" || true; }
-    printf -v delay %06d $((RANDOM % 600 * 100 * (100 - STALL_PERCENT) / STALL_PERCENT + 1))
-    kill -CONT "$1" && { read -rt "0.$delay" -u "$idle_input" || true; }
+    for signal in STOP CONT; do
+      delay=$((RANDOM * STALL_MS * 1000 / 32768 + 1))
+      [[ $signal == STOP ]] || delay=$((delay * (100 - STALL_PERCENT) / STALL_PERCENT + 1))
+      printf -v delay %d.%06d $((delay / 1000000)) $((delay % 1000000))
+      kill "-$signal" "$1"
+      read -rt "$delay" -u "$idle_input" || true
+    done
   done
 }
 
