@@ -74,7 +74,7 @@ func (x *exchange) mustLeaveSilentNode(waitedTicks int64) bool {
 	silentTicks := min(n.getSilentTicks(), waitedTicks)
 	switch {
 	case silentTicks < n.silenceLimit.Load()<<min(x.silentNodeCount, maxSilenceDoublings):
-		return silentTicks >= n.getEarlySilenceLimit() && !x.isWrite && x.mayResend() && x.hasAlternativeWithRoom() && g.retryBudget.tryWithdraw(retryCost)
+		return silentTicks >= n.getEarlySilenceLimit() && !x.isWrite && x.mayResend() && x.hasAlternative(true) && g.retryBudget.tryWithdraw(retryCost)
 	case silentTicks < countTicks(maxSilence) && g.silenceBudget.isInDebt():
 		return false
 	case x.mayResend() && x.hasAlternative(false) && x.hasAnsweringAlternative():

@@ -96,6 +96,7 @@ func startCluster(t *testing.T, nodeCount int, options Options, script func(*fak
 		serving.Wait()
 		assert.Zero(t, c.gateway.uploadMemory.usedBytes.Load(), "leaked upload memory")
 		assert.Zero(t, c.gateway.downloadMemory.usedBytes.Load(), "leaked download memory")
+		assert.Zero(t, c.gateway.reads.activeCount.Load(), "leaked reads in the window")
 		for _, n := range c.gateway.getNodes() {
 			assert.Zero(t, n.pendingCount.Load(), "leaked pending requests")
 		}

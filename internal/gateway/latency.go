@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"net/http"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -52,7 +51,7 @@ func (s *speed) getShare() float64 { return 1 - float64(s.avoidedShare.Load())/(
 // getEarlySilenceLimit returns the ticks of silence after which a read leaves the node within the retry budget. The
 // silence limit of a slow node grows with its pauses.
 func (n *node) getEarlySilenceLimit() int64 {
-	if n.speed.avoidedShare.Load() == 0 && design != "repeat" || design == "route" {
+	if n.speed.avoidedShare.Load() == 0 {
 		return math.MaxInt64
 	}
 	return countTicks(time.Duration(n.gateway.lateLimit.Load())) + 1
@@ -112,9 +111,6 @@ func (g *Gateway) updateShares() {
 	}
 	// At least half of the current nodes keep their whole share.
 	tolerated := max(toleratedPenalty, computeMedian(penalties))
-	if design == "repeat" {
-		return
-	}
 	for _, n := range nodes {
 		n.speed.avoidedShare.Store(uint32((1 - math.Exp2(min(0, tolerated-n.speed.penalty))) * (1 << 32)))
 	}
@@ -141,6 +137,3 @@ func computeMedian(values []float64) float64 {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
 }
-
-// design selects one mechanism for a comparison: "route" or "repeat". The default has both.
-var design = os.Getenv("PLENUM_SLOW_NODE_DESIGN")

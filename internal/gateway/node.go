@@ -197,10 +197,10 @@ func (n *node) isRefusing() bool {
 	return n.refusalCount.Load() >= minRefusalCount && n.gateway.tick.Load()-n.refusalTick.Load() < countTicks(refusingDuration)
 }
 
-// hasRoom is true for a node that has lately been neither slow nor overloaded.
+// hasRoom is true for a node that has refused no request lately.
 func (n *node) hasRoom() bool {
 	refusalTick := n.refusalTick.Load()
-	return n.speed.avoidedShare.Load() == 0 && (refusalTick == 0 || n.gateway.tick.Load()-refusalTick >= countTicks(refusingDuration))
+	return refusalTick == 0 || n.gateway.tick.Load()-refusalTick >= countTicks(refusingDuration)
 }
 
 // storeTick leaves the cache line shared while the value does not change.

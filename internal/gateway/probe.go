@@ -78,10 +78,7 @@ func (n *node) runProbes(firstProbe chan struct{}) {
 		if err == nil {
 			n.setSilenceLimit(peak.addSample(time.Since(start), time.Now()))
 			n.storeTick(&n.responseTick)
-			// A node that answers after all has not failed.
-			if count := n.departureCount.Swap(0); time.Since(start) < maxSilence {
-				n.gateway.silenceBudget.addDebt(count * falseSilenceCost)
-			}
+			n.chargeDepartures(time.Since(start))
 			n.probeTick.Store(0)
 		} else {
 			n.departureCount.Store(0)
@@ -101,6 +98,13 @@ func (n *node) runProbes(firstProbe chan struct{}) {
 		case <-time.After(probeInterval):
 		case <-n.gateway.ctx.Done():
 		}
+	}
+}
+
+// chargeDepartures takes the round trip of an answered probe. Below maxSilence, the requests have left the node in vain.
+func (n *node) chargeDepartures(roundTrip time.Duration) {
+	if count := n.departureCount.Swap(0); roundTrip < maxSilence {
+		n.gateway.silenceBudget.addDebt(count * falseSilenceCost)
 	}
 }
 
