@@ -41,3 +41,23 @@ func (s Set) All() iter.Seq[int] {
 		}
 	}
 }
+
+// HasMajority reports whether members has more than half of s.
+func (s Set) HasMajority(members Set) bool { return 2*(s&members).Count() > s.Count() }
+
+// GetRank returns how many elements of s lie from first up to member, without member, in cyclic order.
+func (s Set) GetRank(member, first int) int {
+	return (s.rotate(first) & (1<<((member-first)&15) - 1)).Count()
+}
+
+// ListAfter returns the elements of s in cyclic order, from the next one above previous.
+func (s Set) ListAfter(previous int) []int {
+	members := make([]int, 0, s.Count())
+	for offset := range s.rotate(previous + 1).All() {
+		members = append(members, (previous+1+offset)&15)
+	}
+	return members
+}
+
+// rotate subtracts first from each element, modulo the width of a Set.
+func (s Set) rotate(first int) Set { return Set(bits.RotateLeft16(uint16(s), -first)) }
