@@ -282,7 +282,7 @@ check_safeguard revert-checkpoint internal/repair/peer.go \
 check_safeguard revert-fences internal/repair/survey.go \
 	'return r.mergeFences(ctx, donor)' 'return donor.Peer, nil'
 check_safeguard resume-rollbacks internal/recovery/resume.go \
-	'min(v.getRollbackTolerance(), rebooted.Count())' 'min(v.getRollbackTolerance(), rebooted.Count(), 1)'
+	'(rebooted & members).Count())' '(rebooted & members).Count(), 1)'
 check_safeguard resume-conflict internal/recovery/resume.go \
 	'v.SelectConflicting() == 0' 'true'
 check_safeguard resume-certified internal/recovery/resume.go \

@@ -51,7 +51,7 @@ func (scrapeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c scrapeCollector) Collect(output chan<- prometheus.Metric) {
 	options, writer := c.options, metricWriter(output)
-	writer.addGauge("build_info", "Always 1.", 1, "version", options.Version, "node", options.Cluster.Names[options.Cluster.Self])
+	writer.addGauge("build_info", "Always 1.", 1, "version", options.Version, "node", options.Cluster.GetName(options.Cluster.Self))
 	if status := c.monitor.latest.Load(); status != nil {
 		writer.addClusterStatus(status)
 		// A node that cannot read its own status has no values, rather than zeros.
@@ -210,7 +210,7 @@ func (w metricWriter) addQuorum(options *Options) {
 
 func (w metricWriter) addPeers(options *Options) {
 	for member, peer := range options.GetPeerStats() {
-		if member == options.Cluster.Self {
+		if member == options.Cluster.Self || peer.Name == "" {
 			continue
 		}
 		w.addFlag("peer_connected", "1 if this node is connected to the peer.", peer.Connected, "peer", peer.Name)

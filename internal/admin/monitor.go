@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,11 @@ const pollTimeout = time.Second
 // monitor collects the Status.
 type monitor struct {
 	// template has the fields of a Status that never change.
-	template     Status
+	template Status
+	// listMembers returns the indexes of the members and of this node, in ascending order.
+	listMembers func() []int
+	getName     func(member int) string
+	// members has an element for each index that a member may get.
 	members      []polledMember
 	isReady      func() bool
 	getPeerStats func() []peer.Stats
@@ -30,8 +35,7 @@ type monitor struct {
 }
 
 type polledMember struct {
-	name, address string
-	getStatus     func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error)
+	getStatus func(context.Context, *replica.StatusRequest) (*replica.StatusReply, error)
 	// pending delivers the result of the last call. It is nil once that has been received.
 	pending chan pollResult
 }
@@ -44,7 +48,9 @@ type pollResult struct {
 func newMonitor(options Options) *monitor {
 	cluster := options.Cluster
 	m := &monitor{
-		template: Status{Node: cluster.Names[cluster.Self], ClusterID: options.ClusterID, Version: options.Version},
+		listMembers: func() []int { return slices.Sorted(slices.Values(append(cluster.ListPeers(), cluster.Self))) },
+		getName:     cluster.GetName,
+		template:    Status{Node: cluster.GetName(cluster.Self), ClusterID: options.ClusterID, Version: options.Version},
 		// The coordinator comes first, because its contact with the peers ends the vote of a restored disk.
 		isReady:      func() bool { return options.Coordinator.IsReady() && options.Repairer.IsEpochAccepted() },
 		getPeerStats: options.GetPeerStats,
@@ -56,8 +62,7 @@ func newMonitor(options Options) *monitor {
 		if member == cluster.Self {
 			target = reportingReplica{options.Repairer.GetReplica(), &options}
 		}
-		name := cluster.Names[member]
-		m.members = append(m.members, polledMember{name: name, address: options.MemberAddresses[name], getStatus: target.GetStatus})
+		m.members = append(m.members, polledMember{getStatus: target.GetStatus})
 	}
 	return m
 }
@@ -68,10 +73,11 @@ func (m *monitor) poll() *Status {
 	defer cancel()
 	status := new(m.template)
 	started := time.Now()
-	status.Time, status.Nodes = started.UTC(), make([]NodeStatus, len(m.members))
+	indexes := m.listMembers()
+	status.Time, status.Nodes = started.UTC(), make([]NodeStatus, len(indexes))
 	var calls sync.WaitGroup
-	for member := range m.members {
-		calls.Go(func() { status.Nodes[member] = m.pollMember(ctx, member) })
+	for position, member := range indexes {
+		calls.Go(func() { status.Nodes[position] = m.pollMember(ctx, member) })
 	}
 	status.Backups = m.followers.listBackups(started)
 	calls.Wait()
@@ -122,9 +128,9 @@ func (m *monitor) pollMember(ctx context.Context, member int) NodeStatus {
 	default:
 		node.Reason = result.err.Error()
 	}
-	node.Name, node.ConfigurationDifferences = m.members[member].name, connection.ConfigurationDifferences
+	node.Name, node.ConfigurationDifferences = m.getName(member), connection.ConfigurationDifferences
 	if node.activity != nil {
-		node.PageURL = getPageURL(m.members[member].address, node.activity.AdminListen)
+		node.PageURL = getPageURL(connection.Address, node.activity.AdminListen)
 	}
 	return node
 }

@@ -44,16 +44,15 @@ const (
 // Options has the parts of a node that the admin port reports on and controls.
 type Options struct {
 	ClusterID, Version string
-	// Listen is admin.listen, and MemberAddresses is [members].
-	Listen          string
-	MemberAddresses map[string]string
-	Tokens          []Token
-	Cluster         *members.Cluster
-	Coordinator     *quorum.Coordinator
-	Repairer        *repair.Repairer
-	Catalog         *catalog.Catalog
-	Traffic         *Traffic
-	Audit           *audit.Log
+	// Listen is admin.listen.
+	Listen      string
+	Tokens      []Token
+	Cluster     *members.Cluster
+	Coordinator *quorum.Coordinator
+	Repairer    *repair.Repairer
+	Catalog     *catalog.Catalog
+	Traffic     *Traffic
+	Audit       *audit.Log
 	// MaxConnections bounds the connections to the admin port. Zero selects the default.
 	MaxConnections  int
 	GetStoreMetrics func() store.Metrics

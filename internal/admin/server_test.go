@@ -35,7 +35,8 @@ func newTestMonitor(onPoll func()) *monitor {
 		return &replica.StatusReply{Header: replica.Header{Voting: true}}, nil
 	}
 	return &monitor{
-		template: Status{Node: "n0"}, members: []polledMember{{name: "n0", getStatus: getStatus}},
+		template: Status{Node: "n0"}, members: []polledMember{{getStatus: getStatus}},
+		listMembers: func() []int { return []int{0} }, getName: func(int) string { return "n0" },
 		isReady: func() bool { return true }, getPeerStats: func() []peer.Stats { return make([]peer.Stats, 1) },
 	}
 }

@@ -173,9 +173,13 @@ func newFollowerOptions(settings *config.Backup, overrides *followerFlags) (opti
 	}
 	options.Retention, options.Interval, options.Concurrency = settings.Retention.Duration, settings.Interval.Duration, settings.Concurrency
 	options.IndexDirectory, options.AcceptedCheckpoint, options.MaxLag = settings.IndexDirectory, settings.AcceptHistoryAfter, settings.MaxLag.Duration
+	dial := func(ctx context.Context, address string) (feed.Transport, error) {
+		return feed.Dial(ctx, address, feed.Credential(settings.Credential))
+	}
+	options.DialAddress = dial
 	for _, name := range slices.Sorted(maps.Keys(settings.Members)) {
-		options.Nodes = append(options.Nodes, follower.Node{Name: name, Dial: func(ctx context.Context) (feed.Transport, error) {
-			return feed.Dial(ctx, settings.Members[name], feed.Credential(settings.Credential))
+		options.Nodes = append(options.Nodes, follower.Node{Name: name, Address: settings.Members[name], Dial: func(ctx context.Context) (feed.Transport, error) {
+			return dial(ctx, settings.Members[name])
 		}})
 	}
 	return options, nil

@@ -62,7 +62,7 @@ node. The cluster serves again once all members have joined and are running.`,
 		}
 		var id replica.HistoryID
 		err = changeStoppedStore(settings, command.ErrOrStderr(), func(stopped *store.Store) (err error) {
-			id, err = stopped.ResetHistory()
+			id, err = stopped.ResetHistory(settings.GetFirstMemberNames(), nil)
 			return err
 		})
 		if err != nil {

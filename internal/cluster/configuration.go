@@ -45,6 +45,11 @@ func (c Configuration) Accepts(standing Standing) bool {
 // GetMajoritySize returns the size of the smallest majority of the larger set of voters. It is for estimates and messages.
 func (c Configuration) GetMajoritySize() int { return c.getVoterCount()/2 + 1 }
 
+// GetMinMajoritySize is GetMajoritySize for the smaller set of voters.
+func (c Configuration) GetMinMajoritySize() int {
+	return min(c.OldVoters.Count(), c.NewVoters.Count())/2 + 1
+}
+
 // GetCoverSize is GetMajoritySize for a cover.
 func (c Configuration) GetCoverSize() int { return c.getVoterCount() - c.GetMajoritySize() + 1 }
 
@@ -55,7 +60,12 @@ func (c Configuration) IsMajority(members Set) bool {
 	return c.OldVoters.HasMajority(members) && c.NewVoters.HasMajority(members)
 }
 
+// IsAnyMajority reports whether members has more than half of the old or of the new voters.
+func (c Configuration) IsAnyMajority(members Set) bool {
+	return c.OldVoters.HasMajority(members) || c.NewVoters.HasMajority(members)
+}
+
 // IsCover reports whether members intersects every majority of the old and of the new voters. Without voters there is no cover.
 func (c Configuration) IsCover(members Set) bool {
-	return c.OldVoters != 0 && !c.OldVoters.HasMajority(^members) && !c.NewVoters.HasMajority(^members)
+	return c.OldVoters != 0 && !c.IsAnyMajority(^members)
 }

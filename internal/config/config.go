@@ -19,7 +19,10 @@ const FileName = "plenum.toml"
 // Config is the configuration of one node. It holds secrets, so it is never
 // logged, and its file must have mode 0600.
 type Config struct {
-	Name        string     `toml:"name" comment:"This node's entry in [members]."`
+	Name string `toml:"name" comment:"This node's entry in [members]."`
+	// MemberIndex is nil if Members has the names with which the cluster was created. MemberID is empty for those members.
+	MemberIndex *int       `toml:"member_index,omitempty"`
+	MemberID    string     `toml:"member_id,omitempty"`
 	LogLevel    slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	MemoryLimit Size       `toml:"memory_limit" comment:"Heap size at which garbage collection intensifies. Not a hard limit."`
 
@@ -137,11 +140,21 @@ func getDefaults() *Config {
 	}
 }
 
-// GetMemberNames returns the names in the order of their member indexes.
+// GetMemberNames returns the sorted names in Members.
 func (c *Config) GetMemberNames() []string { return slices.Sorted(maps.Keys(c.Members)) }
 
+// GetFirstMemberNames returns the names with which the cluster was created, by index, or nil if the file is from after a change.
+func (c *Config) GetFirstMemberNames() []string {
+	if c.MemberIndex != nil {
+		return nil
+	}
+	return c.GetMemberNames()
+}
+
 // GetMemberIndex returns the member index of this node.
-func (c *Config) GetMemberIndex() int { return slices.Index(c.GetMemberNames(), c.Name) }
+func (c *Config) GetMemberIndex() int {
+	return *cmp.Or(c.MemberIndex, new(slices.Index(c.GetMemberNames(), c.Name)))
+}
 
 // GetTileCacheBytes returns the memory for popular tiles: an eighth of what the index cache leaves of the memory limit.
 func (c *Config) GetTileCacheBytes() int64 {

@@ -112,5 +112,8 @@ func (c *Config) validateMembers() *keyError {
 			check(key, owners[address] == "", "address %s is also that of member %s", address, owners[address]))
 		owners[address] = name
 	}
-	return cmp.Or(invalid, check("name", c.GetMemberIndex() >= 0, "%q is not in [members]", c.Name))
+	index := c.GetMemberIndex()
+	return cmp.Or(invalid, check("name", c.Members[c.Name] != "", "%q is not in [members]", c.Name),
+		check("member_index", index >= 0 && index < record.MaxMembers, "expected 0 to %d, got %d", record.MaxMembers-1, index),
+		check("member_id", c.MemberID == "" || c.MemberIndex != nil, "requires member_index"), checkName("member_id", cmp.Or(c.MemberID, c.Name)))
 }

@@ -66,7 +66,7 @@ func UploadBlob(ctx context.Context, reader *Reader, space *Space, id record.Blo
 		client:        c,
 		reader:        reader,
 		space:         space,
-		results:       make(chan transferResult, uploadWindow*c.Size()),
+		results:       make(chan transferResult, uploadWindow*record.MaxMembers),
 		active:        c.GetConfiguration().Members,
 		failure:       members.ErrNoQuorum,
 		started:       time.Now(),

@@ -54,8 +54,14 @@ func NewClient(view *Cluster, now func() time.Time) *Client {
 // Start sends a heartbeat to each peer after every interval, until Close. It calls observeHeartbeat for each reply.
 func (c *Client) Start(interval time.Duration, observeHeartbeat func(member int)) {
 	c.gaps.minGapDuration = 2 * interval
-	for member := range c.GetPeers().All() {
-		c.StartPeriodicTask(interval, func() { c.sendHeartbeat(member, observeHeartbeat) })
+	for member := range c.Replicas {
+		c.StartPeriodicTask(interval, func() {
+			if c.GetPeers().Contains(member) {
+				c.sendHeartbeat(member, observeHeartbeat)
+			} else {
+				c.voting[member].Store(false)
+			}
+		})
 	}
 	c.StartPeriodicTask(interval, c.ObserveWallClock)
 	c.StartPeriodicTask(diskSampleInterval, c.sampleDisks)
@@ -88,7 +94,7 @@ func (c *Client) IsReady() bool {
 	if c.IndexGuard.isHung() || voters&c.GetPeers() == 0 && c.bodyStalls.isHung() {
 		voters.Remove(c.Self)
 	}
-	return c.GetConfiguration().IsMajority(voters)
+	return c.GetConfiguration().IsMajority(voters) && !c.IsRemoved()
 }
 
 // GetVoters returns the members that were voting at the last contact.

@@ -5,18 +5,19 @@ package members
 import (
 	"sync/atomic"
 
-	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
 
-// Cluster is one node's view of all members. Member indexes are the positions
-// of the sorted member names, and so are equal on all nodes.
+// Cluster is one node's view of all members. Member indexes are equal on all nodes.
 type Cluster struct {
-	Self  int
+	Self int
+	// Name and ID are those of the replica.MemberSlot of Self. Name may be empty if Names has it.
+	Name, ID string
+	// Names has the sorted names with which the cluster was created. It is empty if the members are known to have changed.
 	Names []string
-	// Replicas has one element for each member. Replicas[Self] is Local.
+	// Replicas has one element for each index that a member may get. Replicas[Self] is Local.
 	Replicas []replica.Replica
 	Local    replica.Local
 	// Scheduler paces this node's work other than tile reads and plain writes.
@@ -26,13 +27,11 @@ type Cluster struct {
 	// Excluded has the members whose disks conflict with this one's, or with those of its other peers.
 	// The transport refuses every request to and from them but GetStatus.
 	Excluded [record.MaxMembers]atomic.Bool
+
+	// first is derived from Names.
+	first        atomic.Pointer[replica.Membership]
+	observations observations
 }
-
-// Size returns the member count.
-func (c *Cluster) Size() int { return len(c.Replicas) }
-
-// GetConfiguration returns the rules for quorums of the members. A round keeps the one with which it began.
-func (c *Cluster) GetConfiguration() cluster.Configuration { return cluster.NewConfiguration(c.Size()) }
 
 // CaptureOrigin returns the origin for a client operation that starts now.
 func (c *Cluster) CaptureOrigin() replica.Origin {

@@ -11,7 +11,7 @@ import (
 
 func TestCoverIsSmallestSetThatIntersectsEveryMajority(t *testing.T) {
 	for size := 1; size <= record.MaxMembers; size++ {
-		configuration := (&Cluster{Replicas: make([]replica.Replica, size)}).GetConfiguration()
+		configuration := replica.NewFirstMembership(make([]string, size)).Configuration
 		require.Contains(t, []int{size + 1, size + 2}, 2*configuration.GetMajoritySize())
 		require.Equal(t, size+1, configuration.GetCoverSize()+configuration.GetMajoritySize())
 	}

@@ -43,5 +43,5 @@ func FindCause(failures []error, causes ...error) error {
 // DescribeFailure wraps cause, or ErrNoQuorum if that is nil.
 func (c *Client) DescribeFailure(cause error, succeeded cluster.Set) error {
 	return fmt.Errorf("%w: %d of %d nodes succeeded and %d are required",
-		cmp.Or(cause, ErrNoQuorum), succeeded.Count(), c.Size(), c.GetConfiguration().GetMajoritySize())
+		cmp.Or(cause, ErrNoQuorum), succeeded.Count(), c.GetConfiguration().GetVoters().Count(), c.GetConfiguration().GetMajoritySize())
 }

@@ -167,5 +167,5 @@ func (c *Client) sendHeartbeat(member int, observeHeartbeat func(member int)) {
 		c.Local.ObserveIncarnations(&reply.Incarnations)
 		c.Local.ObserveClock(reply.Clock)
 	}
-	c.voting[member].Store(err == nil && reply.Voting)
+	c.voting[member].Store(err == nil && reply.CountsIn(c.GetConfiguration()))
 }

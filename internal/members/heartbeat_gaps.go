@@ -47,5 +47,5 @@ func (g *heartbeatGaps) getContactStart(peers cluster.Set, majoritySize int) tim
 		gapEnds = append(gapEnds, g.getGapEndLocked(member))
 	}
 	slices.SortFunc(gapEnds, time.Time.Compare)
-	return gapEnds[majoritySize-1]
+	return gapEnds[min(majoritySize, len(gapEnds))-1]
 }

@@ -116,7 +116,7 @@ func (p *Poll[R]) Ask(member int) {
 // AskFastest asks further members until those that have answered or may yet satisfy isEnough with spareCount to spare.
 func (p *Poll[R]) AskFastest(isEnough func(cluster.Set) bool, spareCount int) {
 	for p.Unasked != 0 && !HasSpares(p.Voters|p.Pending, isEnough, spareCount) {
-		p.Ask(p.client.SelectFastest(cmp.Or(p.Unasked&^p.AskedLast, p.Unasked)))
+		p.Ask(p.client.SelectFastest(cmp.Or(p.Unasked&^p.AskedLast&p.GetVoters(), p.Unasked&^p.AskedLast, p.Unasked)))
 	}
 }
 
@@ -187,7 +187,7 @@ func (p *Poll[R]) Accept(member int, reply R, err error) {
 	}
 	header := reply.GetReplyHeader()
 	p.Responses[member] = reply
-	if header.Voting {
+	if header.CountsIn(p.Configuration) {
 		p.AddVoter(member, header.Incarnation)
 	} else {
 		p.Errors[member] = replica.ErrNotVoting

@@ -59,7 +59,7 @@ func (c *Client) sampleMajorityTime(peerTime, peerOffset int64) {
 		offsets = append(offsets, offset)
 	}
 	slices.Sort(offsets)
-	offset := offsets[len(offsets)-c.GetConfiguration().GetMajoritySize()]
+	offset := offsets[max(0, len(offsets)-c.GetConfiguration().GetMajoritySize())]
 	if offset > 0 && offset <= peerOffset {
 		c.clocks.majorityTime.Store(&wallTimeSample{peerTime - peerOffset + offset, time.Now()})
 	}

@@ -23,6 +23,7 @@ import (
 	"plenum/internal/peer"
 	"plenum/internal/quarantine"
 	"plenum/internal/quorum"
+	"plenum/internal/record"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/s3"
@@ -32,6 +33,9 @@ import (
 
 // reopenDelay keeps a store that fails again at once from using a whole core.
 const reopenDelay = time.Second
+
+// startDelay is repair.Options.StartDelay. A member dials an absent one every 150 ms.
+const startDelay = 400 * time.Millisecond
 
 // serviceStopTimeout is how long a node that stops waits for the layers above the store, after the drain.
 const serviceStopTimeout = 5 * time.Second
@@ -271,7 +275,8 @@ func openStore(
 		Witness:          witness,
 		ClusterID:        settings.Cluster.ID,
 		Member:           settings.GetMemberIndex(),
-		MemberCount:      len(settings.Members),
+		MemberID:         settings.MemberID,
+		MemberCount:      len(settings.GetFirstMemberNames()),
 		CacheBytes:       settings.Storage.IndexCacheSize.Bytes,
 		TileCacheBytes:   settings.GetTileCacheBytes(),
 		MaxOpenFiles:     descriptors.storeFiles,
@@ -280,13 +285,20 @@ func openStore(
 }
 
 func (n *node) connectPeers() (_ *members.Cluster, err error) {
-	cluster := &members.Cluster{Self: n.settings.GetMemberIndex(), Names: n.settings.GetMemberNames(), Local: n.store, Scheduler: n.scheduler}
+	cluster := &members.Cluster{
+		Self: n.settings.GetMemberIndex(), Name: n.settings.Name, ID: n.settings.MemberID, Names: n.settings.GetFirstMemberNames(),
+		Local: n.store, Scheduler: n.scheduler,
+	}
 	options := peer.Options{
 		Secret:          []byte(n.settings.Cluster.PeerSecret),
 		SecondarySecret: []byte(n.settings.Cluster.SecondaryPeerSecret),
 		SecondaryKeys:   config.GetSecondaryKeys(),
 		Names:           cluster.Names,
 		Self:            cluster.Self,
+		Name:            cluster.Name,
+		ID:              cluster.ID,
+		GetMembership:   cluster.GetLatestMembership,
+		AddressesByName: n.settings.Members,
 		Settings:        n.settings.GetClusterSettings(),
 		HistoryPath:     filepath.Join(n.settings.Storage.DataDirectory, settingHistoryName),
 		MaxHandshakes:   n.descriptors.peerHandshakes,
@@ -300,7 +312,7 @@ func (n *node) connectPeers() (_ *members.Cluster, err error) {
 	if n.network, err = peer.New(options); err != nil {
 		return nil, err
 	}
-	for member := range cluster.Names {
+	for member := range record.MaxMembers {
 		if member == cluster.Self {
 			cluster.Replicas = append(cluster.Replicas, n.store)
 		} else {
@@ -326,7 +338,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 	})
 	n.repairer = repair.New(cluster, n.store, repair.Options{
 		Now: now, Logger: n.logger, TombstoneGrace: settings.Repair.TombstoneGrace.Duration, MaxUnseenRollbacks: new(settings.GetMaxUnseenRollbacks()),
-		Jobs: replica.JobReporters{n.coordinator, n.catalog},
+		Jobs: replica.JobReporters{n.coordinator, n.catalog}, StartDelay: startDelay,
 		Quarantine: quarantine.New(quarantine.Options{
 			FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), NodeName: settings.Name, Source: n.store, Now: now,
 		}),
@@ -342,13 +354,15 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		SpoolDirectory:     settings.Storage.DataDirectory,
 		TokenSecrets:       []string{settings.Cluster.PeerSecret, settings.Cluster.SecondaryPeerSecret},
 		IsReady:            func() bool { return n.admin.IsReady() },
-		IsBehind:           func() bool { return n.repairer.IsAloneBehind() || n.repairer.MayHaveStartedBehind() },
-		IsVoting:           func() bool { return n.store.GetHeader().Voting },
-		Observe:            n.traffic.Observe,
-		Scheduler:          n.scheduler,
-		Usage:              n.traffic.Clients,
-		ObserveRefusal:     n.traffic.ObserveRefusal,
-		Audit:              n.audit,
+		IsBehind: func() bool {
+			return n.repairer.IsAloneBehind() || n.repairer.MayHaveStartedBehind() || cluster.IsLeaving()
+		},
+		IsVoting:       func() bool { return n.store.GetHeader().Voting },
+		Observe:        n.traffic.Observe,
+		Scheduler:      n.scheduler,
+		Usage:          n.traffic.Clients,
+		ObserveRefusal: n.traffic.ObserveRefusal,
+		Audit:          n.audit,
 		Limits: s3.Limits{
 			BufferBytes: settings.GetRequestBufferBytes(), MaxConnections: n.descriptors.s3Connections,
 		},
@@ -358,8 +372,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		return err
 	}
 	n.admin = admin.NewServer(admin.Options{
-		Listen:          settings.Admin.Listen,
-		MemberAddresses: settings.Members,
+		Listen: settings.Admin.Listen,
 		Tokens: []admin.Token{
 			{Value: settings.Cluster.AdminToken, IsCurrent: n.newSettingCheck(config.AdminTokenKey)},
 			{Value: settings.Cluster.SecondaryAdminToken, IsCurrent: n.newSettingCheck(config.SecondaryAdminTokenKey)},

@@ -15,7 +15,7 @@ import (
 // Whoever can write a witness can make an old disk vote, so its directory must
 // be private.
 func openWitness(settings *config.Config) (store.Witness, error) {
-	pathHash := sha256.Sum256([]byte(settings.Storage.DataDirectory))
+	pathHash := sha256.Sum256([]byte(settings.Storage.DataDirectory + settings.MemberID))
 	name := fmt.Sprintf("%s-%s-%x", settings.Cluster.ID, settings.Name, pathHash[:8])
 	directory := settings.Storage.WitnessDirectory
 	var err error

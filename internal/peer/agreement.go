@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"plenum/internal/cluster"
+	"plenum/internal/record"
+	"plenum/internal/replica"
 )
 
 // ErrUndecided means that too few members have been heard to tell whether the cluster uses a setting's value.
@@ -40,6 +42,7 @@ type memberSettings struct {
 // agreement compares this member's cluster-wide settings with those of the others. A member's settings change only
 // with a restart, so each session's hello is valid for that session.
 type agreement struct {
+	options  *Options
 	settings map[string]*ownSetting // The map is constant.
 	// historyChanged is signaled when history needs to be saved.
 	historyChanged chan struct{}
@@ -47,14 +50,16 @@ type agreement struct {
 	mutex   sync.Mutex
 	members []memberSettings // The element of this member is empty.
 	history settingHistory
+	// membership is the one that the verdicts follow, or nil.
+	membership *replica.Membership
 	// updated is closed and replaced after each update of the verdicts.
 	updated chan struct{}
 }
 
 func newAgreement(options *Options, history settingHistory) *agreement {
 	a := &agreement{
-		settings: map[string]*ownSetting{}, historyChanged: make(chan struct{}, 1),
-		members: make([]memberSettings, len(options.Names)), history: settingHistory{}, updated: make(chan struct{}),
+		options: options, membership: options.getMembership(), settings: map[string]*ownSetting{}, historyChanged: make(chan struct{}, 1),
+		members: make([]memberSettings, record.MaxMembers), history: settingHistory{}, updated: make(chan struct{}),
 	}
 	for key, value := range options.Settings {
 		current, used := computeFingerprint(value), history[key]
@@ -95,6 +100,22 @@ func (a *agreement) markDisconnected(index int) {
 	a.updateVerdicts()
 }
 
+// followMembership is a tick that updates the verdicts after a change of the members.
+func (a *agreement) followMembership() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if latest := a.options.getMembership(); latest.GetNumber() != a.membership.GetNumber() {
+		for index := range a.members {
+			if a.options.getContact(index).name == "" {
+				a.members[index] = memberSettings{}
+			}
+		}
+		a.membership = latest
+		a.updateVerdicts()
+	}
+	return nil
+}
+
 // getDifferences returns the sorted keys for which the member with that index last had another value.
 func (a *agreement) getDifferences(index int) (keys []string) {
 	a.mutex.Lock()
@@ -109,22 +130,24 @@ func (a *agreement) getDifferences(index int) (keys []string) {
 }
 
 func (a *agreement) updateVerdicts() {
-	configuration := cluster.NewConfiguration(len(a.members))
-	majority := configuration.GetMajoritySize()
+	configuration := cluster.NewConfiguration(len(a.options.Names))
+	if a.membership != nil {
+		configuration = a.membership.Configuration
+	}
 	for _, setting := range a.settings {
 		// Only a majority introduces a value, because a new one cannot be told from one that every history has lost.
 		// Half of the members keep one in use: no majority can then have another.
-		requiredCount := majority
+		isEnough := configuration.IsMajority
 		if a.isLatestInHistory(setting) && !slices.ContainsFunc(a.members, func(member memberSettings) bool {
 			return slices.Contains(member.byKey[setting.key].retired, setting.current)
 		}) {
-			requiredCount = configuration.GetCoverSize()
+			isEnough = configuration.IsCover
 		}
-		switch agreeingCount, disagreeingCount := a.countMembers(setting); {
-		case agreeingCount >= requiredCount:
+		switch agreeing, disagreeing := a.compareMembers(setting); {
+		case isEnough(agreeing):
 			a.recordUse(setting)
 			setting.verdict.Store(int32(verdictCurrent))
-		case disagreeingCount >= majority:
+		case configuration.IsMajority(disagreeing):
 			setting.verdict.Store(int32(verdictRetired))
 		default:
 			setting.verdict.Store(int32(verdictUndecided))
@@ -134,29 +157,29 @@ func (a *agreement) updateVerdicts() {
 	a.updated = make(chan struct{})
 }
 
-// countMembers counts this member and those that have the value of setting as agreeing.
+// compareMembers returns this member and those that have the value of setting as agreeing.
 //
 // A member that is down may have changed since. Its agreement counts only while no connected member disagrees. So a
 // node that is cut off keeps its verdict, and one that can reach a majority never relies on outdated agreement.
-func (a *agreement) countMembers(setting *ownSetting) (agreeingCount, disagreeingCount int) {
-	disconnectedAgreeingCount, isDisputed := 0, false
-	for _, member := range a.members {
+func (a *agreement) compareMembers(setting *ownSetting) (agreeing, disagreeing cluster.Set) {
+	disconnectedAgreeing, isDisputed := cluster.Set(0), false
+	for index, member := range a.members {
 		other, isKnown := member.byKey[setting.key]
 		switch {
 		case !isKnown:
 		case other.current != setting.current && member.byKey[setting.pairedKey].current != setting.current:
-			disagreeingCount++
+			disagreeing.Add(index)
 			isDisputed = isDisputed || member.isConnected
 		case member.isConnected:
-			agreeingCount++
+			agreeing.Add(index)
 		default:
-			disconnectedAgreeingCount++
+			disconnectedAgreeing.Add(index)
 		}
 	}
 	if !isDisputed {
-		agreeingCount += disconnectedAgreeingCount
+		agreeing |= disconnectedAgreeing
 	}
-	return agreeingCount + 1, disagreeingCount
+	return agreeing | cluster.NewSet(a.options.Self), disagreeing
 }
 
 // isLatestInHistory reports whether the value of setting is the last that this member has seen confirmed.

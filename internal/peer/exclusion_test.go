@@ -41,3 +41,5 @@ func TestExcludedMemberGetsOnlyStatusRequests(t *testing.T) {
 	require.Zero(t, requestCount.Load())
 	require.NoError(t, callLane(t.Context(), client, replica.LaneWrite))
 }
+
+func (*stubCheck) ObserveStatus(int, *replica.StatusReply) {}

@@ -30,6 +30,8 @@ var errOtherSecret = fmt.Errorf("%w: the two sides have different cluster secret
 type StatusCheck interface {
 	// GetStatus returns this member's status, and must not block.
 	GetStatus() *replica.StatusReply
+	// ObserveStatus precedes CheckStatus if status has a membership. The sender, with the index member, may be no member.
+	ObserveStatus(member int, status *replica.StatusReply)
 	// CheckStatus receives the status of member, and this member's from before that was read.
 	// An error refuses the connection.
 	CheckStatus(member int, status, known *replica.StatusReply) error
@@ -118,10 +120,11 @@ func (m *member) dial(
 		return nil, nil, err
 	}
 	c, own := newConnection(conn, m.network.tlsConfig, tls.Client), m.network.newHello()
-	own.recipient, own.lane, own.sessionID = m.name, lane, sessionID
+	target := m.getContact()
+	own.recipient, own.lane, own.sessionID = target.name, lane, sessionID
 	other, err := m.network.runHandshake(ctx, c, own)
-	if err == nil && other.sender != m.name {
-		err = fmt.Errorf("%w: address %s belongs to member %q, expected %q", ErrRefused, m.address, other.sender, m.name)
+	if err == nil && (other.sender != target.name || other.id != target.id) {
+		err = fmt.Errorf("%w: address %s belongs to member %q, expected %q", ErrRefused, target.address, other.sender, target.name)
 	}
 	return c, other, err
 }
@@ -135,7 +138,7 @@ func (n *Network) accept(ctx context.Context, c *connection) (*member, *hello, e
 	if err != nil {
 		return nil, nil, err
 	}
-	index := slices.Index(n.options.Names, other.sender)
+	index := other.index
 	switch {
 	case other.recipient != own.sender:
 		err = fmt.Errorf("%w: %q dialed member %q but reached %q", ErrRefused, other.sender, other.recipient, own.sender)
@@ -173,8 +176,10 @@ func (n *Network) runHandshake(ctx context.Context, c *connection, own *hello) (
 	if err != nil {
 		return nil, err
 	}
-	sender := slices.Index(n.options.Names, other.sender)
-	if known != nil && other.status != nil && sender >= 0 && sender != n.options.Self {
+	if other.index, err = n.identifySender(own, other); err != nil {
+		return nil, err
+	}
+	if sender := other.index; known != nil && other.status != nil && sender >= 0 && sender != n.options.Self {
 		if err := check.CheckStatus(sender, other.status, known); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 		}

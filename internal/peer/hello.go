@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/wire"
 )
@@ -21,6 +22,9 @@ type hello struct {
 	versions replica.VersionRange
 	names    []string
 	sender   string
+	// index and id are those of the sender. They are coded from replica.Version5 on.
+	index int
+	id    string
 	// status is set if the sender has a StatusCheck.
 	status *replica.StatusReply
 
@@ -51,6 +55,10 @@ func (h *hello) Code(c *wire.Codec) {
 	}
 	if c.GetVersion() >= replica.Version5 {
 		h.codeStatus(c, replica.Version5)
+		if wire.Int(c, &h.index); h.index < 0 || h.index >= record.MaxMembers {
+			c.Fail("member index %d", h.index)
+		}
+		c.String(&h.id)
 	}
 	c.SkipRemainder()
 }
@@ -77,11 +85,11 @@ func (h *hello) encodeFrame() frame {
 
 // newHello returns the fields that both client and server send.
 func (n *Network) newHello() *hello {
-	return &hello{versions: n.options.versions, names: n.options.Names, sender: n.options.Names[n.options.Self]}
+	return &hello{versions: n.options.versions, names: n.options.Names, sender: n.options.Name, index: n.options.Self, id: n.options.ID}
 }
 
 // exchangeHello sends own, and returns the other side's hello if the two have a common
-// version and equal member lists. Both sides send before they check, so both can name the cause of a refusal.
+// version. Both sides send before they check, so both can name the cause of a refusal.
 func (c *connection) exchangeHello(own *hello) (*hello, error) {
 	f := own.encodeFrame()
 	f.writeTo(c.plaintext)
@@ -112,10 +120,6 @@ func decodeHello(own *hello, maxVersion int, payload []byte) (*hello, error) {
 	if !found {
 		return nil, fmt.Errorf("%w: %q has protocol version %v and this node has %v: upgrade the older of the two",
 			ErrRefused, other.sender, other.versions, own.versions)
-	}
-	if !slices.Equal(other.names, own.names) {
-		return nil, fmt.Errorf("%w: %q has the member list %q, expected %q",
-			ErrRefused, other.sender, other.names, own.names)
 	}
 	other.version = version
 	return other, nil

@@ -15,10 +15,11 @@ import (
 // member is the state that outlives the connections to and from one member. It
 // implements replica.Transport.
 type member struct {
-	network       *Network
-	index         int
-	name, address string
-	counters      [replica.LaneCount]laneCounters
+	network *Network
+	index   int
+	// contact is the one that maintainSession last used.
+	contact  atomic.Pointer[contact]
+	counters [replica.LaneCount]laneCounters
 	// handlerCapacity holds laneLimit.handlerBytes for the member's requests.
 	handlerCapacity [replica.LaneCount]*semaphore.Weighted
 	inboundSession  inboundSession
@@ -27,7 +28,7 @@ type member struct {
 	session atomic.Pointer[session]
 	// protocolVersion was negotiated in the latest session, and is at first the lowest supported.
 	protocolVersion atomic.Int32
-	// resolvedAddresses has the result of the latest successful lookup of address.
+	// resolvedAddresses has the result of the latest successful lookup of the contact's addresses.
 	resolvedAddresses atomic.Pointer[[]string]
 	isLookupRunning   atomic.Bool
 	// startup ends when the first dial attempt has an outcome or is overdue.
@@ -43,15 +44,25 @@ type member struct {
 
 func newMember(network *Network, index int) *member {
 	m := &member{
-		network: network, index: index, name: network.options.Names[index], address: network.options.Addresses[index],
-		since: time.Now(), redial: make(chan struct{}, 1),
+		network: network, index: index, since: time.Now(), redial: make(chan struct{}, 1),
 	}
+	m.contact.Store(new(network.options.getContact(index)))
 	m.protocolVersion.Store(int32(network.options.versions.Min))
 	m.startup, m.endStartup = context.WithCancel(network.startup)
 	for lane, limit := range laneLimits {
 		m.handlerCapacity[lane] = semaphore.NewWeighted(int64(limit.handlerBytes))
 	}
 	return m
+}
+
+func (m *member) getContact() contact { return *m.contact.Load() }
+
+// checkContact fails if the membership has changed the member's contact since maintainSession last read it.
+func (m *member) checkContact() error {
+	if m.network.options.getContact(m.index) != m.getContact() {
+		return errChanged
+	}
+	return nil
 }
 
 // RoundTrip implements replica.Transport.
@@ -107,7 +118,7 @@ func (m *member) isRefused(prefix []byte) bool {
 // dropCall counts a failed call and returns its error.
 func (m *member) dropCall(lane replica.Lane, cause error) error {
 	m.counters[lane].droppedCalls.Add(1)
-	return fmt.Errorf("peer %s: %w", m.name, cause)
+	return fmt.Errorf("peer %s: %w", m.getContact().name, cause)
 }
 
 // requestRedial makes a member that is down be dialed at once.
@@ -122,12 +133,16 @@ func (m *member) requestRedial() {
 func (m *member) maintainSession() {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for m.requestRedial(); ; {
-		address, found := m.waitUntilReachable(ticker)
-		if !found {
-			return
+	for m.requestRedial(); m.network.ctx.Err() == nil; {
+		if m.checkContact() != nil {
+			m.contact.Store(new(m.network.options.getContact(m.index)))
+			m.resolvedAddresses.Store(nil)
+			m.setLastError(nil)
+			m.requestRedial()
 		}
-		m.runSession(address)
+		if address, found := m.waitUntilReachable(ticker); found {
+			m.runSession(address)
+		}
 	}
 }
 
@@ -141,9 +156,9 @@ func (m *member) markUp(current *session, other *hello) {
 	m.since = time.Now()
 	m.mutex.Unlock()
 	m.endStartup()
-	n.options.Logger.Info("peer connected", "member", m.name, "address", m.address, "protocol_version", other.version)
+	n.options.Logger.Info("peer connected", "member", m.getContact().name, "address", m.getContact().address, "protocol_version", other.version)
 	if keys := n.agreement.getDifferences(m.index); len(keys) > 0 {
-		n.options.Logger.Warn("peer has a different cluster-wide configuration", "member", m.name, "keys", keys)
+		n.options.Logger.Warn("peer has a different cluster-wide configuration", "member", m.getContact().name, "keys", keys)
 	}
 }
 
@@ -159,8 +174,8 @@ func (m *member) markDown(cause error) {
 	m.lastError = cause
 	m.mutex.Unlock()
 	m.endStartup()
-	if n := m.network; !n.logRefusal(cause, m.address) && startsOutage && n.ctx.Err() == nil {
-		n.options.Logger.Warn("peer unreachable", "member", m.name, "address", m.address, "error", cause)
+	if n := m.network; !n.logRefusal(cause, m.getContact().address) && startsOutage && n.ctx.Err() == nil {
+		n.options.Logger.Warn("peer unreachable", "member", m.getContact().name, "address", m.getContact().address, "error", cause)
 	}
 }
 

@@ -28,13 +28,18 @@ type Options struct {
 	Secret []byte
 	// SecondarySecret, if set, is accepted from other members too.
 	SecondarySecret []byte
-	// Names has the member names by index, and is equal on all members.
+	// Names has the names with which the cluster was created, by index. It is empty if the members are known to have changed.
 	Names []string
-	// Self is the index of this member.
-	Self int
-	// Addresses has the HOST:PORT at which this member reaches each member.
+	// Self is the index of this member. Name, which defaults to its element of Names, and ID are those of its replica.MemberSlot.
+	Self     int
+	Name, ID string
+	// Addresses has the HOST:PORT at which this member reaches each of Names.
 	// Addresses[Self] is not used.
 	Addresses []string
+	// GetMembership, if set, returns the latest membership, and must not block. Once the members have changed, it replaces
+	// Names, and AddressesByName replaces Addresses.
+	GetMembership   func() *replica.Membership
+	AddressesByName map[string]string
 	// Settings has the values, by configuration key, that must be equal on all
 	// members. Only hashes of them are sent or stored.
 	Settings map[string]string
@@ -60,6 +65,9 @@ type Options struct {
 }
 
 func (o Options) withDefaults() Options {
+	if o.Name == "" {
+		o.Name = o.Names[o.Self]
+	}
 	o.MaxHandshakes = cmp.Or(o.MaxHandshakes, defaultMaxHandshakes)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.versions = cmp.Or(o.versions, replica.SupportedVersions)
@@ -104,12 +112,12 @@ func New(options Options) (*Network, error) {
 	switch count := len(options.Names); {
 	case len(options.Secret) == 0:
 		return nil, errors.New("cluster secret is empty")
-	case count == 0 || count > record.MaxMembers:
+	case count == 0 && options.Name == "" || count > record.MaxMembers:
 		return nil, fmt.Errorf("member count %d is not between 1 and %d", count, record.MaxMembers)
 	case len(options.Addresses) != count:
 		return nil, fmt.Errorf("%d addresses for %d members", len(options.Addresses), count)
-	case options.Self < 0 || options.Self >= count:
-		return nil, fmt.Errorf("own member index %d is not between 0 and %d", options.Self, count-1)
+	case options.Self < 0 || options.Self >= cmp.Or(count, record.MaxMembers):
+		return nil, fmt.Errorf("own member index %d is not between 0 and %d", options.Self, cmp.Or(count, record.MaxMembers)-1)
 	}
 	tlsConfig, err := newTLSConfig(options.Secret, options.SecondarySecret)
 	if err != nil {
@@ -126,7 +134,12 @@ func New(options Options) (*Network, error) {
 	if options.HistoryPath != "" {
 		n.goroutines.Go(n.saveHistory)
 	}
-	for index := range options.Names {
+	memberCount := len(options.Names)
+	if options.GetMembership != nil {
+		memberCount = record.MaxMembers
+		n.goroutines.Go(func() { _ = runTicks(n.ctx, n.agreement.followMembership) })
+	}
+	for index := range memberCount {
 		m := newMember(n, index)
 		n.members = append(n.members, m)
 		if index != options.Self {

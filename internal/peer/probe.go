@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // waitUntilReachable starts a probe on each tick until one succeeds, and returns the IP address and port that it
-// reached, or false after Close. Probes overlap, because one whose packets were dropped stays in TCP's retransmission
+// reached, or false after Close or a change of the contact. Probes overlap, because one whose packets were dropped stays in TCP's retransmission
 // backoff after the network has healed.
 func (m *member) waitUntilReachable(ticker *time.Ticker) (address string, found bool) {
 	var probes errgroup.Group
@@ -19,7 +20,7 @@ func (m *member) waitUntilReachable(ticker *time.Ticker) (address string, found 
 	ctx, stopProbing := context.WithCancel(m.network.ctx)
 	defer stopProbing()
 	reached := make(chan string)
-	for probeIndex := 0; ; probeIndex++ {
+	for probeCount := 0; ; {
 		select {
 		case <-ctx.Done():
 			return "", false
@@ -28,11 +29,18 @@ func (m *member) waitUntilReachable(ticker *time.Ticker) (address string, found 
 		case <-ticker.C:
 		case <-m.redial:
 		}
+		if m.checkContact() != nil {
+			return "", false
+		} else if m.getContact().name == "" {
+			continue
+		}
 		m.startLookup()
 		addresses := m.resolvedAddresses.Load()
 		if addresses == nil {
 			continue
 		}
+		probeIndex := probeCount
+		probeCount++
 		probes.TryGo(func() error {
 			address, err := m.probeAddresses(ctx, *addresses, probeIndex)
 			if err == nil {
@@ -72,7 +80,11 @@ func (m *member) startLookup() {
 		return
 	}
 	m.network.goroutines.Go(func() {
-		addresses, err := m.lookUpAddresses()
+		target := m.getContact()
+		addresses, err := m.lookUpAddresses(target.address)
+		if fallbacks, _ := m.lookUpAddresses(target.fallbackAddress); len(fallbacks) > 0 {
+			addresses, err = append(addresses, fallbacks...), nil
+		}
 		defer m.isLookupRunning.Store(false)
 		isFirst := m.resolvedAddresses.Load() == nil
 		if err == nil {
@@ -86,8 +98,11 @@ func (m *member) startLookup() {
 	})
 }
 
-func (m *member) lookUpAddresses() ([]string, error) {
-	host, port, err := net.SplitHostPort(m.address)
+func (m *member) lookUpAddresses(address string) ([]string, error) {
+	if address == "" {
+		return nil, errors.New("its address is unknown: add it to [members], or run `plenum member set-address`")
+	}
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ func (s *session) renewKeys() error {
 		} else if !current.hasFailedRenewal && s.ctx.Err() == nil {
 			current.hasFailedRenewal = true
 			s.member.network.options.Logger.Warn("cannot renew the keys of a peer connection; retrying",
-				"member", s.member.name, "error", err)
+				"member", s.member.getContact().name, "error", err)
 		}
 	}
 	return nil

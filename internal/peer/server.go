@@ -117,7 +117,7 @@ func (n *Network) serveConnection(
 	capacity := sender.handlerCapacity[lane]
 	c.release = capacity.Release
 	s := &server{
-		connection: c, ctx: ctx, cancel: cancel, target: target, sender: sender,
+		connection: c, ctx: ctx, cancel: cancel, target: target, sender: sender, senderID: other.id,
 		lifetime: lifetime, sealer: &n.sealer, lane: lane, limit: laneLimits[lane], capacity: capacity,
 	}
 	s.run()
@@ -136,6 +136,7 @@ type server struct {
 	cancel     context.CancelFunc
 	target     replica.Replica
 	sender     *member
+	senderID   string
 	sealer     *sealer
 	lane       replica.Lane
 	limit      laneLimit
@@ -167,6 +168,9 @@ func (s *server) run() {
 // side is too busy to read them. The client thus notices a loss in either
 // direction, and does not mistake back-pressure or a long upload for one.
 func (s *server) runTick() error {
+	if current := s.sender.network.options.getContact(s.sender.index); current.name == "" || current.id != s.senderID {
+		return errChanged
+	}
 	if s.inlineID.Swap(0) != 0 {
 		s.wasLastQuerySlow.Store(true)
 		s.goroutines.Go(s.readRequests)

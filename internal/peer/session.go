@@ -90,6 +90,9 @@ func (s *session) openConnection(lane *outboundLane) (*outboundConnection, *hell
 // exchangeHeartbeats is a tick that fails if the peer is silent. Any byte on any lane is a sign of life, so a
 // saturated or lossy lane is not a failure.
 func (s *session) exchangeHeartbeats() error {
+	if err := s.member.checkContact(); err != nil {
+		return err
+	}
 	silentTicks := laneSilenceTicks
 	for _, lane := range s.lanes {
 		for _, c := range lane.getConnections() {

@@ -34,14 +34,14 @@ type LaneStats struct {
 
 type laneCounters struct{ sentBytes, receivedBytes, droppedCalls atomic.Uint64 }
 
-// GetStats returns one element for each member index. That of this member is
+// GetStats returns one element for each member index, which has no Name if it is vacant. That of this member is
 // always Connected, and its LastError is the latest refused inbound handshake.
 func (n *Network) GetStats() []Stats {
 	all := make([]Stats, len(n.members))
 	for index, m := range n.members {
 		m.mutex.Lock()
 		stats := Stats{
-			Name: m.name, Address: m.address, Since: m.since,
+			Name: m.getContact().name, Address: m.getContact().address, Since: m.since,
 			Connected:                index == n.options.Self || m.session.Load() != nil,
 			ConfigurationDifferences: n.agreement.getDifferences(index),
 		}

@@ -177,7 +177,7 @@ func (p *Pass) copyChunks(ctx context.Context, member, rotation int, chunks <-ch
 			switch {
 			case errors.Is(err, ErrDonorSlow):
 				replacementCount++
-				if donor = p.openFastDonor(ctx, rotation+replacementCount); donor == nil || replacementCount > len(p.puller.peers) {
+				if donor = p.openFastDonor(ctx, rotation+replacementCount); donor == nil || replacementCount > len(p.puller.cluster.ListPeers()) {
 					donor, batchContext = p.Session, ctx
 				}
 			case err == nil, donor == p.Session && p.deferFailure(err):

@@ -27,7 +27,7 @@ func Call[Q wire.Message, R replica.Reply](
 	defer cancel()
 	reply, err := method(puller.cluster.Replicas[member], ctx, request)
 	if err != nil {
-		return reply, fmt.Errorf("member %s: %w", puller.cluster.Names[member], err)
+		return reply, fmt.Errorf("member %s: %w", puller.cluster.GetName(member), err)
 	}
 	if member != puller.cluster.Self {
 		puller.target.ObserveIncarnations(&reply.GetReplyHeader().Incarnations)
@@ -96,27 +96,33 @@ func callVoters[Q wire.Message, R replica.Reply](
 	ctx context.Context, puller *Puller, members cluster.Set, isEnough func(cluster.Set) bool,
 	method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) (replies [record.MaxMembers]R, voters cluster.Set, err error) {
+	configuration := puller.cluster.GetConfiguration()
 	replies, errs, _ := CallUntilEnough(ctx, puller, members, isEnough, func(ctx context.Context, member int) (R, error) {
 		return Call(ctx, puller, member, method, request)
 	})
 	var valid cluster.Replies
 	for member := range members.All() {
-		if errs[member] == nil && replies[member].GetReplyHeader().Voting {
+		if errs[member] == nil && replies[member].GetReplyHeader().CountsIn(configuration) {
 			valid.AddVoter(member, replies[member].GetReplyHeader().Incarnation)
 		}
 	}
 	valid.Observe(new(puller.target.GetHeader().Incarnations))
 	if failed := members &^ valid.Voters; failed != 0 {
 		member := failed.First()
-		err = cmp.Or(errs[member], fmt.Errorf("member %s: %w", puller.cluster.Names[member], replica.ErrNotVoting))
+		err = cmp.Or(errs[member], fmt.Errorf("member %s: %w", puller.cluster.GetName(member), replica.ErrNotVoting))
 	}
 	return replies, valid.Voters, err
 }
 
-// CallAllMembers fails unless each member answers request as a voter.
+// CallAllMembers fails unless each member of configuration answers request as a voter, and has exactly that configuration.
 func CallAllMembers[Q wire.Message, R replica.Reply](
-	ctx context.Context, puller *Puller, method func(replica.Replica, context.Context, Q) (R, error), request Q,
+	ctx context.Context, puller *Puller, configuration cluster.Configuration, method func(replica.Replica, context.Context, Q) (R, error), request Q,
 ) ([record.MaxMembers]R, error) {
-	replies, _, err := callVoters(ctx, puller, puller.cluster.GetConfiguration().Members, nil, method, request)
+	replies, _, err := callVoters(ctx, puller, configuration.Members, nil, method, request)
+	for member := range configuration.Members.All() {
+		if err == nil && replies[member].GetReplyHeader().Standing.Number != configuration.Number {
+			err = fmt.Errorf("member %s has another configuration, because the members are changing", puller.cluster.GetName(member))
+		}
+	}
 	return replies, err
 }

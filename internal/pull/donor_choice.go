@@ -72,7 +72,7 @@ func (s *Session) openFastDonor(ctx context.Context, rotation int) *Session {
 // pullWrites is PullKeys for writes that the donor has listed. A slow donor supplies only what a faster one does not.
 func (s *Session) pullWrites(ctx context.Context, writes []record.KeyVersion, rotation int) (changedCount int, err error) {
 	donor := s
-	for attempt := 0; donor != nil && attempt < len(s.puller.peers); attempt++ {
+	for attempt := 0; donor != nil && attempt < len(s.puller.cluster.ListPeers()); attempt++ {
 		count, pullErr := donor.PullKeys(WithReplaceableDonor(ctx), record.GetKeys(writes))
 		changedCount += count
 		isSlow := errors.Is(pullErr, ErrDonorSlow)

@@ -47,7 +47,9 @@ func (p *Puller) getStreamCount() int {
 }
 
 // GetConcurrency returns how many concurrent pulls of keys keep all donors busy.
-func (p *Puller) GetConcurrency() int { return max(p.getStreamCount(), workersPerDonor*len(p.peers)) }
+func (p *Puller) GetConcurrency() int {
+	return max(p.getStreamCount(), workersPerDonor*len(p.cluster.ListPeers()))
+}
 
 // getSmallStreamCount is getStreamCount for small records.
 func (p *Puller) getSmallStreamCount() int {

@@ -205,7 +205,7 @@ func (p *Pass) listRange(ctx context.Context, span record.VersionRange) error {
 func (p *Pass) addRedundantKeys(ctx context.Context, keyCount int, visited record.Version) error {
 	limit := redundantKeyLimit
 	if p.surplus >= behindThreshold {
-		limit /= len(p.puller.peers)
+		limit /= max(1, len(p.puller.cluster.ListPeers()))
 	}
 	p.redundantKeyCount = max(0, p.redundantKeyCount+keyCount)
 	if !p.Deferrable || p.redundantKeyCount <= limit && time.Since(p.searchingSince) <= searchTimeout {

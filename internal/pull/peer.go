@@ -88,7 +88,7 @@ func (p *Puller) SelectPeers(condition func(Peer) bool) []int {
 
 func (p *Puller) selectPeersIn(state *trackedState, condition func(*peerState) bool) []int {
 	var members []int
-	for _, member := range p.peers {
+	for _, member := range p.cluster.ListPeers() {
 		if condition(&state.peers[member]) {
 			members = append(members, member)
 		}

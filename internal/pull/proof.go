@@ -27,7 +27,12 @@ func (s *Session) proveItems(ctx context.Context, items []replica.Item, source *
 	if len(unproven) == 0 {
 		return
 	}
-	p := &proof{Puller: puller, isRecovering: !puller.isVoting(), votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	configuration, isRecovering := puller.cluster.GetConfiguration(), !puller.isVoting()
+	p := &proof{Puller: puller, configuration: configuration, votes: make([]cluster.Set, len(unproven)), summary: summarizeFetch(source)}
+	// With an even member count, a voter could itself complete the cover that lets the provers forget the write.
+	p.isQuorum = func(votes cluster.Set) bool {
+		return configuration.IsMajority(votes) || isRecovering && configuration.IsCover(votes)
+	}
 	p.getWrite = func(index int) record.KeyVersion { return unproven[index].KeyVersion() }
 	for index, item := range unproven {
 		if item.IsVote() {
@@ -40,7 +45,7 @@ func (s *Session) proveItems(ctx context.Context, items []replica.Item, source *
 	candidates := puller.SelectPeers(Peer.IsVoter)
 	position := slices.Index(candidates, s.Member)
 	candidates = puller.SortSlowLast(slices.Concat(candidates[position+1:], candidates[:max(position, 0)]))
-	firstCount, configuration := 0, puller.cluster.GetConfiguration()
+	firstCount := 0
 	for firstCount < len(candidates) && !configuration.IsMajority(cluster.NewSet(candidates[:firstCount]...)|cluster.NewSet(s.Member)) {
 		firstCount++
 	}
@@ -70,9 +75,11 @@ func summarizeFetch(reply *replica.FetchReply) *replica.Summary {
 // proof collects the votes for some writes.
 type proof struct {
 	*Puller
-	isRecovering bool
-	replies      cluster.Replies
-	getWrite     func(index int) record.KeyVersion
+	configuration cluster.Configuration
+	// isQuorum reports whether those votes prove a write.
+	isQuorum func(votes cluster.Set) bool
+	replies  cluster.Replies
+	getWrite func(index int) record.KeyVersion
 	// votes has the members that hold each write as a vote.
 	votes []cluster.Set
 	// summary, unless nil, is the donor's digest of a range with all writes.
@@ -80,20 +87,13 @@ type proof struct {
 }
 
 func (p *proof) countReply(member int, header *replica.Header) {
-	if header.Voting {
+	if header.CountsIn(p.configuration) {
 		p.replies.AddVoter(member, header.Incarnation)
 	}
 	p.replies.Observe(new(p.target.GetHeader().Incarnations))
 }
 
 func (p *proof) isProven(index int) bool { return p.isQuorum(p.votes[index] & p.replies.Voters) }
-
-// isQuorum needs a majority, or on a recovering member a cover. With an even member count,
-// a voter could itself complete the cover that lets the provers forget the write.
-func (p *proof) isQuorum(votes cluster.Set) bool {
-	configuration := p.cluster.GetConfiguration()
-	return configuration.IsMajority(votes) || p.isRecovering && configuration.IsCover(votes)
-}
 
 // askVoters asks members about the writes that are not proven yet, as CallUntilEnough does.
 // isEnough also gets the voters that have answered before.

@@ -30,18 +30,11 @@ type Puller struct {
 	target  Target
 	options Options
 	tracker tracker
-	// peers has the indexes of the other members, from the next higher one on,
-	// so that members prefer different donors.
-	peers []int
 }
 
 // New returns a Puller that copies from the peers of cluster.Self to target. All peers are unreachable until SetPeer.
 func New(cluster *members.Cluster, target Target, options Options) *Puller {
-	p := &Puller{cluster: cluster, target: target, options: options}
-	for offset := 1; offset < cluster.Size(); offset++ {
-		p.peers = append(p.peers, (cluster.Self+offset)%cluster.Size())
-	}
-	return p
+	return &Puller{cluster: cluster, target: target, options: options}
 }
 
 // WaitForCatchUp charges anti-entropy, recovery or damage repair for work that was just done or is about to be.
@@ -71,6 +64,6 @@ func (p *Puller) getLocalStatus(ctx context.Context) (*replica.StatusReply, erro
 // logSideFailure logs err, the result of work beside a long pass, unless it is nil or caused by the end of ctx.
 func (p *Puller) logSideFailure(ctx context.Context, message string, member int, err error) {
 	if err != nil && ctx.Err() == nil {
-		p.options.Logger.Warn(message, "peer", p.cluster.Names[member], "error", err)
+		p.options.Logger.Warn(message, "peer", p.cluster.GetName(member), "error", err)
 	}
 }

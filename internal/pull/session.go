@@ -68,7 +68,7 @@ func (s *Session) CheckHeader(header *replica.Header) error {
 	first := &s.Status.Header
 	if header.Voting != first.Voting || header.Stale != first.Stale || header.Incarnation != first.Incarnation ||
 		!first.Voting && header.DiskEpoch != first.DiskEpoch {
-		return fmt.Errorf("member %s: %w", s.puller.cluster.Names[s.Member], ErrDonorChanged)
+		return fmt.Errorf("member %s: %w", s.puller.cluster.GetName(s.Member), ErrDonorChanged)
 	}
 	if !s.IsCurrent() {
 		return ErrLocalChanged
@@ -99,7 +99,7 @@ func (s *Session) QueryEntries(ctx context.Context, keys ...string) (*replica.Qu
 // Fetch sets the limits of request, and may cover only a prefix of its keys or range.
 func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*replica.FetchReply, error) {
 	if s.IsStale() {
-		return nil, fmt.Errorf("member %s has a stale disk", s.puller.cluster.Names[s.Member])
+		return nil, fmt.Errorf("member %s has a stale disk", s.puller.cluster.GetName(s.Member))
 	}
 	recordLimit, byteLimit := s.getFetchLimits()
 	request.MaxBytes, request.Background = byteLimit, true
@@ -175,7 +175,7 @@ func (s *Session) fetchKeys(ctx context.Context, keys []string, isWriteBack bool
 			}
 			return changedCount, UnpulledKeysError{fmt.Errorf(
 				"%d keys, such as %q, were fenced or lacked blobs in %d fetches from member %s",
-				len(keys), keys[0], attempt, s.puller.cluster.Names[s.Member])}
+				len(keys), keys[0], attempt, s.puller.cluster.GetName(s.Member))}
 		}
 		var failed []string
 		for len(keys) > 0 {

@@ -14,14 +14,19 @@ const proofBatchSize = 512
 
 var errTooFewVoters = errors.New("too few voting peers")
 
-// ProveVotes makes each record of the target tentative unless a cover of the voters holds it as a vote. Those that
-// arrive meanwhile need no check, because a recovering member stores them as tentative or with a proof.
-func (p *Puller) ProveVotes(ctx context.Context) error {
-	return p.proveVotes(ctx, record.AllVersions, unknownCount)
+// ProveVotes makes each record of the target in span tentative unless the voting peers that hold it as a vote satisfy isProof.
+// Those that arrive meanwhile need no check if the target stores them as tentative or with a proof, as a recovering one does.
+func (p *Puller) ProveVotes(ctx context.Context, span record.VersionRange, isProof func(cluster.Set) bool) error {
+	return p.proveVotes(ctx, span, unknownCount, isProof)
+}
+
+// ClearVotes makes all records of the target tentative.
+func (p *Puller) ClearVotes(ctx context.Context) error {
+	return p.markTentative(ctx, record.AllVersions, func(page []record.KeyVersion) ([]record.KeyVersion, error) { return page, nil })
 }
 
 // proveVotes is ProveVotes for span, which had parentCount records.
-func (p *Puller) proveVotes(ctx context.Context, span record.VersionRange, parentCount uint64) error {
+func (p *Puller) proveVotes(ctx context.Context, span record.VersionRange, parentCount uint64, isProof func(cluster.Set) bool) error {
 	request := &replica.SummarizeRequest{Ranges: []record.VersionRange{span}, Split: chooseSplit(parentCount)}
 	local, err := Call(ctx, p, p.cluster.Self, replica.Replica.Summarize, request)
 	if err != nil {
@@ -31,10 +36,9 @@ func (p *Puller) proveVotes(ctx context.Context, span record.VersionRange, paren
 	for _, summary := range local.Summaries {
 		request.Ranges = append(request.Ranges, summary.Range)
 	}
-	configuration := p.cluster.GetConfiguration()
 	candidates := cluster.NewSet(p.SelectPeers(Peer.IsVoter)...)
-	replies, voters, err := callVoters(ctx, p, candidates, configuration.IsCover, replica.Replica.Summarize, request)
-	if !configuration.IsCover(voters) {
+	replies, voters, err := callVoters(ctx, p, candidates, isProof, replica.Replica.Summarize, request)
+	if !isProof(voters) {
 		return errors.Join(errTooFewVoters, err)
 	}
 	p.tracker.update(func(state *trackedState) { state.indexReadCount++ })
@@ -46,12 +50,12 @@ func (p *Puller) proveVotes(ctx context.Context, span record.VersionRange, paren
 			}
 		}
 		switch count := summary.Digest.Count; {
-		case count == 0 || configuration.IsCover(holders):
+		case count == 0 || isProof(holders):
 			continue
 		case count <= denseLeafSize || count >= parentCount:
-			err = p.proveVotesByKey(ctx, summary.Range, voters)
+			err = p.proveVotesByKey(ctx, summary.Range, voters, isProof)
 		default:
-			err = p.proveVotes(ctx, summary.Range, count)
+			err = p.proveVotes(ctx, summary.Range, count, isProof)
 		}
 		if err != nil {
 			return err
@@ -60,7 +64,27 @@ func (p *Puller) proveVotes(ctx context.Context, span record.VersionRange, paren
 	return nil
 }
 
-func (p *Puller) proveVotesByKey(ctx context.Context, span record.VersionRange, voters cluster.Set) error {
+func (p *Puller) proveVotesByKey(ctx context.Context, span record.VersionRange, voters cluster.Set, isProof func(cluster.Set) bool) error {
+	return p.markTentative(ctx, span, func(page []record.KeyVersion) (unproven []record.KeyVersion, _ error) {
+		check := &proof{Puller: p, configuration: p.cluster.GetConfiguration(), isQuorum: isProof, votes: make([]cluster.Set, len(page))}
+		check.getWrite = func(index int) record.KeyVersion { return page[index] }
+		check.askVoters(ctx, voters, isProof)
+		if !isProof(check.replies.Voters) {
+			return nil, errTooFewVoters
+		}
+		for index, write := range page {
+			if !check.isProven(index) {
+				unproven = append(unproven, write)
+			}
+		}
+		return unproven, nil
+	})
+}
+
+// markTentative makes those records of each page of span tentative that selectUnproven returns.
+func (p *Puller) markTentative(
+	ctx context.Context, span record.VersionRange, selectUnproven func(page []record.KeyVersion) ([]record.KeyVersion, error),
+) error {
 	for span.Start != span.End {
 		request := &replica.ScanRequest{Range: span, Limit: proofBatchSize}
 		page, err := Call(ctx, p, p.cluster.Self, replica.Replica.Scan, request)
@@ -70,17 +94,9 @@ func (p *Puller) proveVotesByKey(ctx context.Context, span record.VersionRange, 
 		if err := p.WaitForCatchUp(ctx, len(page.Keys), 0); err != nil {
 			return err
 		}
-		check := &proof{Puller: p, isRecovering: true, votes: make([]cluster.Set, len(page.Keys))}
-		check.getWrite = func(index int) record.KeyVersion { return page.Keys[index] }
-		check.askVoters(ctx, voters, check.isQuorum)
-		if !p.cluster.GetConfiguration().IsCover(check.replies.Voters) {
-			return errTooFewVoters
-		}
-		var unproven []record.KeyVersion
-		for index, write := range page.Keys {
-			if !check.isProven(index) {
-				unproven = append(unproven, write)
-			}
+		unproven, err := selectUnproven(page.Keys)
+		if err != nil {
+			return err
 		}
 		if err := p.target.SetTentative(ctx, unproven, true); err != nil {
 			return err

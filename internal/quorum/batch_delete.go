@@ -217,15 +217,9 @@ func (c *Coordinator) IsOwnVersion(version record.Version) bool {
 // CountVotersBetween returns how many voting members follow previous and precede this member,
 // in cyclic order. Members that take turns at a task use it as their rank. One that does not
 // vote comes last.
-func (c *Coordinator) CountVotersBetween(previous int) (count int) {
-	size := c.cluster.Size()
+func (c *Coordinator) CountVotersBetween(previous int) int {
 	if !c.members.IsVoting(c.cluster.Self) {
-		return size
+		return c.cluster.Size()
 	}
-	for member := (previous + 1) % size; member != c.cluster.Self; member = (member + 1) % size {
-		if c.members.IsVoting(member) {
-			count++
-		}
-	}
-	return count
+	return c.members.GetVoters().GetRank(c.cluster.Self, previous+1)
 }

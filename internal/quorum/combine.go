@@ -116,7 +116,7 @@ func (c *Coordinator) replicateGroup(group []*pendingWrite) {
 	for _, write := range group {
 		combined.Items = append(combined.Items, write.request.Items...)
 	}
-	if len(group) > 1 && len(c.cluster.Replicas) > 2 {
+	if len(group) > 1 && c.cluster.Size() > 2 {
 		combined.EncodeOnce()
 	}
 	results := c.replicate(c.members.Lifetime, combined)

@@ -107,7 +107,7 @@ func (c *Coordinator) listStep(ctx context.Context, request replica.ListRequest,
 	if err != nil {
 		return nil, err
 	}
-	possiblyStale := !c.cluster.GetConfiguration().IsMajority(m.voters)
+	possiblyStale := !m.isMajority
 	for disputed := m.disputed; len(disputed) > 0; {
 		var batch []*candidate
 		batch, disputed = splitDisputed(disputed)
@@ -163,7 +163,7 @@ func (c *Coordinator) collectPages(ctx context.Context, request *replica.ListReq
 			return nil, p.ExplainFailure(p.Voters, ErrGuardFailed, ErrOverloaded)
 		}
 		pages := &pageSet{voters: cmp.Or(findEqualMajority(p), p.Voters), pages: p.Responses}
-		return newMerger(request, pages.selectClosest(p.GetMajoritySize()), p.Configuration), nil
+		return newMerger(request, pages.selectClosest(p.Configuration), p.Configuration), nil
 	}
 	m, err := mergeMajority()
 	if err != nil || len(m.disputed) < min(minWideningDisputes, request.Limit) || p.Unasked|p.Pending == 0 {

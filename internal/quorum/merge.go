@@ -92,10 +92,14 @@ func (s *pageSet) walkKeys() iter.Seq2[string, *register.Entries] {
 	}
 }
 
-// selectClosest keeps at most count voters, and returns s. It repeatedly drops the voter that
+// selectClosest keeps no more voters than a majority needs, and returns s. It repeatedly drops the voter that
 // differs most from the others, whose page may be the one that hides the differences of the next.
-func (s *pageSet) selectClosest(count int) *pageSet {
-	for s.voters.Count() > count {
+func (s *pageSet) selectClosest(configuration cluster.Configuration) *pageSet {
+	for {
+		spares := slices.DeleteFunc(slices.Collect(s.voters.All()), func(member int) bool { return !configuration.IsMajority(s.voters &^ cluster.NewSet(member)) })
+		if len(spares) == 0 {
+			return s
+		}
 		var differences [record.MaxMembers]int
 		for _, entries := range s.walkKeys() {
 			for member := range s.voters.All() {
@@ -106,9 +110,8 @@ func (s *pageSet) selectClosest(count int) *pageSet {
 				}
 			}
 		}
-		s.voters.Remove(slices.MaxFunc(slices.Collect(s.voters.All()), func(a, b int) int { return differences[a] - differences[b] }))
+		s.voters.Remove(slices.MaxFunc(spares, func(a, b int) int { return differences[a] - differences[b] }))
 	}
-	return s
 }
 
 // merger combines the pages of several members.
@@ -116,6 +119,8 @@ type merger struct {
 	*pageSet
 	request    *replica.ListRequest
 	candidates []candidate
+	// isMajority describes the voters.
+	isMajority bool
 	// disputed are the candidates that a quorum read must decide.
 	disputed []*candidate
 }
@@ -137,7 +142,7 @@ func (c *candidate) setWinner(winner record.Record) {
 }
 
 func newMerger(request *replica.ListRequest, pages *pageSet, configuration cluster.Configuration) *merger {
-	m := &merger{pageSet: pages, request: request}
+	m := &merger{isMajority: configuration.IsMajority(pages.voters), pageSet: pages, request: request}
 	if pages.voters != 0 {
 		m.candidates = make([]candidate, 0, len(pages.pages[pages.voters.First()].Entries))
 	}

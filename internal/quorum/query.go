@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -33,6 +34,7 @@ type query struct {
 	// localIncarnation is the incarnation under which this member has voted, or 0 if it has not.
 	localIncarnation uint64
 	localOutcome     replica.ProposalOutcome
+	localStanding    cluster.Standing
 
 	// The round sets these and then signals done.
 	indexes       []int // Of each key in the round's request.
@@ -129,7 +131,7 @@ func (c *Coordinator) voteLocally(q *query, keys []string) error {
 	if len(q.proposals) > 0 && local.IsFenced(q.origin) {
 		q.localOutcome = replica.ProposalDeferred
 	}
-	q.localIncarnation = header.Incarnation
+	q.localIncarnation, q.localStanding = header.Incarnation, header.Standing
 	return nil
 }
 

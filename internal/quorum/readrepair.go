@@ -43,7 +43,7 @@ func (c *Coordinator) runReadRepairs() {
 			if c.members.Sleep(time.Until(repair.due)) {
 				for member := range repair.outdated.All() {
 					if err := c.repairMember(&repair, c.members.GetReplica(member)); err != nil {
-						c.logger.Debug("read repair failed", "member", c.cluster.Names[member], "error", err)
+						c.logger.Debug("read repair failed", "member", c.cluster.GetName(member), "error", err)
 					}
 				}
 			}

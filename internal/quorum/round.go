@@ -183,7 +183,7 @@ func (r *round) finishQuery(q *query, required register.Certainty) bool {
 	c := r.coordinator
 	self, isMajority := c.cluster.Self, r.IsMajority
 	answered := r.Voters
-	hasLocalVote := q.localIncarnation != 0 && q.localIncarnation >= r.Known[self]
+	hasLocalVote := q.localIncarnation != 0 && q.localIncarnation >= r.Known[self] && r.Accepts(q.localStanding)
 	if hasLocalVote {
 		answered.Add(self)
 	}

@@ -54,4 +54,4 @@ func (c *Coordinator) addUnchargedListStep() {
 func (c *Coordinator) GetScheduler() *scheduler.Scheduler { return c.cluster.Scheduler }
 
 // GetMemberCount returns the size of the cluster.
-func (c *Coordinator) GetMemberCount() int { return c.cluster.Size() }
+func (c *Coordinator) GetMemberCount() int { return max(1, c.cluster.Size()) }

@@ -118,7 +118,7 @@ func (c *Coordinator) resolveBatch(writes []record.KeyVersion) error {
 // commitIdleValues commits live records only while all members vote: the missing votes may be those of
 // a member that is down, which would have to copy the body of each reproposal again.
 func (c *Coordinator) commitIdleValues(values []*Value) error {
-	if c.members.GetVoters() != c.cluster.GetConfiguration().Members {
+	if c.cluster.GetConfiguration().NewVoters&^c.members.GetVoters() != 0 {
 		values = slices.DeleteFunc(values, (*Value).IsLive)
 	}
 	if len(values) >= c.minReproposalBatchSize {
@@ -137,7 +137,6 @@ func (c *Coordinator) commitIdleValues(values []*Value) error {
 // on its key. Each member waits one interval longer than the one before it, starting at the
 // version's writer, so that they do not deny each other's reproposals.
 func (c *Coordinator) isIdle(version record.Version) bool {
-	size := c.cluster.Size()
-	rank := (c.cluster.Self - version.Member()%size + size) % size
+	rank := c.cluster.GetConfiguration().Members.GetRank(c.cluster.Self, version.Member())
 	return version.Time <= c.passClocks[minIdlePasses+rank].Load()
 }

@@ -23,11 +23,15 @@ const (
 	// IntentKeySpace has small records that precede batches of deletes, so a full disk admits them like deletes.
 	IntentKeySpace = 'i'
 	BucketKeySpace = 'b'
+	// MembershipKeySpace has the successor of each replica.Membership.
+	MembershipKeySpace = 'n'
 )
 
 // HasPromises reports whether key can be written conditionally. A replica votes
 // for every version of any other key.
-func HasPromises(key string) bool { return key[0] == ObjectKeySpace || key[0] == BucketKeySpace }
+func HasPromises(key string) bool {
+	return key[0] == ObjectKeySpace || key[0] == BucketKeySpace || key[0] == MembershipKeySpace
+}
 
 // Record is the state of one key: a value or a tombstone. Two records with the
 // same key and version have the same content. Records are immutable once shared.

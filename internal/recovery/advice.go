@@ -80,6 +80,9 @@ type Advice struct {
 // Advise returns what the recovering member Self waits for. It names `plenum vouch`
 // only if CheckVouch accepts that.
 func (v *View) Advise() Advice {
+	if advice, found := v.adviseOnMembership(); found {
+		return advice
+	}
 	local := v.States[v.Self]
 	if FindOwnConflict(v.Self, local.Status) != "" || v.SelectConflicting() != 0 && !v.HasGossipQuorum() {
 		return v.AdviseOnConflict()

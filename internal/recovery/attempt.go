@@ -15,6 +15,8 @@ type Attempt struct {
 	// of this member, and only those peers are used as donors.
 	Incarnation uint64
 	surveyed    cluster.Set
+	// number is that of the configuration in which Incarnation began.
+	number uint32
 	// Syncs were all completed under Incarnation, after the last drop pass.
 	Syncs [record.MaxMembers]CompletedSync
 	// fork is the last result of planFork, which a repeated completion uses again.
@@ -44,9 +46,9 @@ func (a *Attempt) NeedsIncarnation(v *View) bool {
 }
 
 // HasValidIncarnation reports whether the attempt has begun an incarnation that no
-// known one supersedes.
+// known one supersedes, in the configuration of v.
 func (a *Attempt) HasValidIncarnation(v *View) bool {
-	return a.Incarnation != 0 && v.Known[v.Self] <= a.Incarnation
+	return a.Incarnation != 0 && v.Known[v.Self] <= a.Incarnation && a.number == v.Number
 }
 
 // ChooseIncarnation returns one above all that this member has used, provided that it
@@ -58,7 +60,7 @@ func ChooseIncarnation(v *View) uint64 {
 
 // BeginIncarnation starts over under incarnation, which was chosen for v.
 func (a *Attempt) BeginIncarnation(v *View, incarnation uint64) {
-	*a = Attempt{Incarnation: incarnation, surveyed: a.surveyed | v.SelectReachable(), fork: a.fork}
+	*a = Attempt{Incarnation: incarnation, number: v.Number, surveyed: a.surveyed | v.SelectReachable(), fork: a.fork}
 }
 
 // selectSynced returns the donors that had one of states, and have kept their incarnation.
@@ -102,7 +104,7 @@ func (a *Attempt) PlanSyncs(v *View) []int {
 	// A disk that has lost data leaves it to the intact ones to vote first, because
 	// only voters can prove its records.
 	mayLead := v.States[v.Self].Disk != DiskRolledBack || v.hasLostMajority()
-	if !v.IsCover(voters) && mayLead {
+	if !v.IsCover(voters) && mayLead && !v.isSelfPassive() {
 		donors = append(donors, a.planColdSyncs(v, needed)...)
 	}
 	return donors
@@ -117,6 +119,8 @@ func (a *Attempt) IsComplete(v *View, donors cluster.Set) bool {
 	case v.IsCover(a.selectSynced(v, DiskVoting) & donors):
 		return true
 	case v.NeedsNewHistory(): // Its forks need a history ID.
+		return false
+	case v.isSelfPassive(), v.awaitsTransferredVoter() && !v.isLossAccepted():
 		return false
 	case a.hasCertifiedResumeQuorum(v, donors):
 		return true
@@ -149,6 +153,9 @@ type Completion struct {
 	// has forgotten. Each stays a vote only if a cover of the voters holds it as one.
 	// After an accepted loss no cover is left to prove anything.
 	NeedsProof bool
+	// NeedsTransferProof means that the disk has votes from before a transfer that the member has missed. Each stays a vote
+	// only if a voter holds it as one.
+	NeedsTransferProof bool
 	// Fork, unless its ID is 0, is to be stored on the donors, and then as final on the member, before the checkpoint rises.
 	Fork replica.Fork
 }
@@ -161,6 +168,7 @@ func (a *Attempt) PlanCompletion(v *View) (completion Completion) {
 		completion.ProposalBound = max(completion.ProposalBound, sync.ProposalBound)
 	}
 	completion.NeedsProof = local.Disk == DiskRolledBack && !a.hasFoundLoss(v)
+	completion.NeedsTransferProof = v.hasMissedTransfer(v.Self) && !completion.NeedsProof && !a.hasFoundLoss(v)
 	if a.needsFork(v) {
 		completion.Fork = a.planFork(v)
 	}

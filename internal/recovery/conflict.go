@@ -18,6 +18,7 @@ const (
 	ConflictFork    Conflict = "one side has resumed from a state after which the other has seen changes"
 	ConflictUpgrade Conflict = "one side knows a member from a backup from before its upgrade"
 	ConflictRelease Conflict = "one side runs a release that is older than the cluster version"
+	ConflictMembers Conflict = "the two sides have changed the members in different ways"
 	ConflictWitness Conflict = "one of the disks is from another history than the disk that its host had before"
 )
 
@@ -30,6 +31,8 @@ func FindAncestryConflict(first, second replica.Ancestry) Conflict {
 		return ConflictHistory
 	case missesFork(&first, &second), missesFork(&second, &first):
 		return ConflictFork
+	case first.Membership.ConflictsWith(second.Membership):
+		return ConflictMembers
 	case first.Legacy == nil || second.Legacy == nil:
 		return ""
 	case missesLegacyFork(first.Legacy, second.Legacy), missesLegacyFork(second.Legacy, first.Legacy):

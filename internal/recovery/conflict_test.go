@@ -122,7 +122,7 @@ func TestJoinRefusesTheDiskOnWhichTheHistoryBegan(t *testing.T) {
 	state := State{Incarnation: 8, RolledBack: true, IndexRebuilt: true}
 	require.NoError(t, state.JoinHistory(1, otherHistory))
 	require.True(t, state.IsStale(record.Epoch{}))
-	state.ResetHistory(1, testHistory)
+	state.ResetHistory(1, testHistory, nil)
 	require.False(t, state.HasLostData(1, record.Epoch{}))
 	require.ErrorContains(t, state.JoinHistory(1, testHistory), "began on this disk")
 	require.Error(t, state.JoinHistory(1, replica.HistoryID{}))

@@ -76,7 +76,7 @@ func (v *View) isFailedWrite(local *replica.Entry, entries *Entries, intact reco
 		}
 		evidence.Add(entry, disk != DiskVoting && disk != DiskIntact)
 	}
-	return !evidence.MayBeAcknowledged(v.GetMajoritySize())
+	return !evidence.MayBeAcknowledged(v.GetMinMajoritySize())
 }
 
 // mayHaveUnavailableCopy reports whether entry, which member holds, is above intact and may be

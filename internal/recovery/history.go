@@ -16,11 +16,11 @@ const MaxForkCount = 128
 // NeedsNewHistory reports whether all members are present, and should change to a new history without an operator: to form
 // a cluster, to finish an upgrade, or to delete the forks.
 func (v *View) NeedsNewHistory() bool {
-	if v.SelectReachable() != v.Members || v.SelectOutdated() != 0 {
+	if v.SelectReachable() != v.Members || v.SelectOutdated() != 0 || v.Passive != 0 || v.isSelfPassive() {
 		return false
 	}
 	local := v.States[v.Self].Status
-	return local.History.ID.IsZero() || len(local.Forks.List()) >= MaxForkCount && v.Select(DiskVoting) == v.Members
+	return local.History.ID.IsZero() && v.Number == 0 || len(local.Forks.List()) >= MaxForkCount && v.Select(DiskVoting) == v.Members
 }
 
 // MergeGossip merges other into the gossip of member self, unless it conflicts.
@@ -60,9 +60,11 @@ func (s *State) ActivateHistory(self int, id replica.HistoryID, isLossless bool)
 	return nil
 }
 
-// ResetHistory makes the disk of member self the only one of the new history id. The caller clears the minimum epochs.
-func (s *State) ResetHistory(self int, id replica.HistoryID) {
+// ResetHistory makes the disk of member self the only one of the new history id. membership is from ResetMembership, or nil if the
+// members have never changed. The caller clears the minimum epochs.
+func (s *State) ResetHistory(self int, id replica.HistoryID, membership *replica.Membership) {
 	*s = State{Incarnation: s.Incarnation + 1}
+	s.Gossip.Membership = membership
 	s.Gossip.Activate(id, replica.HistoryID{})
 	s.Gossip.Incarnations[self] = s.Incarnation
 	s.adoptIncarnation(self)

@@ -27,10 +27,19 @@ const (
 // for any value, since a write that a whole majority has lost is on no disk.
 func (v *View) isResumeQuorum(voters, rebooted cluster.Set) bool {
 	counted := voters | rebooted
-	return v.IsMajority(counted) && counted.Count()-min(v.getRollbackTolerance(), rebooted.Count()) >= v.GetCoverSize()
+	for _, members := range [...]cluster.Set{v.OldVoters, v.NewVoters} {
+		doubtfulCount := min(v.getRollbackTolerance(members), (rebooted & members).Count())
+		if 2*((counted&members).Count()-doubtfulCount) < members.Count() {
+			return false
+		}
+	}
+	return v.IsMajority(counted)
 }
 
-func (v *View) getRollbackTolerance() int { return min(v.MaxUnseenRollbacks, v.GetMajoritySize()-1) }
+// getRollbackTolerance returns MaxUnseenRollbacks, but less than a majority of members.
+func (v *View) getRollbackTolerance(members cluster.Set) int {
+	return min(v.MaxUnseenRollbacks, members.Count()/2)
+}
 
 // hasResumeQuorum reports whether the reachable members that are not known to be old or empty are a resume quorum.
 // After a conflict they may all be from a discarded history. Without a history ID, no fork could record the resumption.
@@ -102,7 +111,7 @@ func adviseOnResume(names string) Advice {
 
 // describeResumeQuorum returns a sentence about the smallest resume quorum, or "" if only all members will do.
 func (v *View) describeResumeQuorum() string {
-	size := max(v.GetMajoritySize(), v.GetCoverSize()+v.getRollbackTolerance())
+	size := max(v.GetMajoritySize(), v.GetCoverSize()+v.getRollbackTolerance(v.OldVoters))
 	if size >= v.Members.Count() || v.States[v.Self].Status.History.ID.IsZero() {
 		return ""
 	}

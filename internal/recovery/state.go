@@ -45,6 +45,8 @@ type State struct {
 	IsCheckpointOpen bool
 	// NeedsMigration means that a release before disk format 4 has stored this state.
 	NeedsMigration bool
+	// Transferred is cluster.Standing.Transferred.
+	Transferred uint32
 }
 
 // IsStale reports whether the disk may hold records whose tombstones are purged, or that are from another history.
@@ -65,7 +67,9 @@ func (s *State) HasLostData(self int, minimum record.Epoch) bool {
 // FindVotingBlocker returns why member self must not vote, or "". observed is the
 // highest incarnation of self that any member has named.
 func (s *State) FindVotingBlocker(self int, minimum record.Epoch, observed uint64) string {
-	switch {
+	switch blocker := s.findMembershipBlocker(self); {
+	case blocker != "":
+		return blocker
 	case s.IndexRebuilt:
 		return "the index was rebuilt"
 	case s.Joining:

@@ -33,7 +33,7 @@ func ClassifyDisk(member int, status, known *replica.StatusReply) DiskState {
 	// A voter with an old disk was restored with its memory, and has yet to notice.
 	case status.Stale, status.DiskEpoch.Less(known.MinEpochs[member]), status.Voting && isOld:
 		return DiskStale
-	case status.Voting:
+	case status.Voting && (known.Membership == nil || status.Standing.Transferred >= known.Membership.RequiredTransfer):
 		return DiskVoting
 	case status.RolledBack, isOld:
 		return DiskRolledBack
@@ -51,9 +51,14 @@ type Member struct {
 
 // View is what member Self knows about all members, itself included.
 type View struct {
+	// Configuration.Members has the voters and Self.
 	cluster.Configuration
-	Self  int
-	Names []string
+	// Passive has the members that are no voters.
+	Passive cluster.Set
+	Self    int
+	// IsRemoved means that Self is no member.
+	IsRemoved bool
+	Names     []string
 	// States is indexed by member. An excluded peer is unreachable in it.
 	States [record.MaxMembers]Member
 	// Excluded has the peers that conflicted with Self, or with its other peers, when they last answered.
@@ -106,7 +111,7 @@ func (v *View) SelectOutdated() (members cluster.Set) {
 // only between voters. A disk that is compatible with two histories would otherwise adopt the one that it meets first, and relay it.
 func (v *View) HasGossipQuorum() bool {
 	reachable := v.SelectReachable()
-	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" || v.SelectPeersWithRollbackProof() != 0 {
+	if FindOwnConflict(v.Self, v.States[v.Self].Status) != "" || v.SelectPeersWithRollbackProof() != 0 || v.IsRemoved || v.GetVoters() == 0 {
 		return false
 	}
 	// The sides of a fork share a history ID, so a joining disk could meet a resume quorum of the side that it is to leave.
@@ -162,7 +167,7 @@ func (v *View) SelectVoters() cluster.Set { return v.Select(DiskVoting) & v.GetP
 
 // SelectLost returns the members that are known to have lost data. A joining disk has not, unless its member has voted in this history.
 func (v *View) SelectLost() cluster.Set {
-	lost := v.Select(DiskRolledBack, DiskStale)
+	lost := v.Select(DiskRolledBack, DiskStale) & v.GetVoters()
 	for member := range lost.All() {
 		if v.States[member].Status.Joining && v.States[v.Self].Status.Checkpoints[member] == (record.Epoch{}) {
 			lost.Remove(member)
@@ -174,7 +179,7 @@ func (v *View) SelectLost() cluster.Set {
 // isLoss reports whether acknowledged writes may be gone, if all members are present, lost have lost data, and intact have not.
 // The remaining members have never voted. The data with which a history began may be on a single disk.
 func (v *View) isLoss(lost, intact cluster.Set) bool {
-	return v.IsMajority(lost) || lost != 0 && intact == 0
+	return v.IsAnyMajority(lost) || lost != 0 && intact == 0
 }
 
 // hasLostMajority reports whether all members are reachable, and isLoss holds.
@@ -187,7 +192,7 @@ func (v *View) hasLostMajority() bool {
 func (v *View) isLossAccepted() bool { return v.Vouched.AcceptsLoss && v.selectVouched() == v.Members }
 
 // HasKnownLoss reports whether acknowledged writes may be gone, whatever the unreachable members hold.
-func (v *View) HasKnownLoss() bool { return v.IsMajority(v.SelectLost()) || v.hasLostMajority() }
+func (v *View) HasKnownLoss() bool { return v.IsAnyMajority(v.SelectLost()) || v.hasLostMajority() }
 
 // selectVouched returns the members of an operator's assertion that is in force.
 func (v *View) selectVouched() cluster.Set {

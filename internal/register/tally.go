@@ -108,7 +108,7 @@ func (e *Entries) assessDamage(t *Tally, voters cluster.Set, configuration clust
 			t.Winner = e[member]
 		}
 	}
-	marksStay := evidence.MayBeAcknowledged(configuration.GetMajoritySize())
+	marksStay := evidence.MayBeAcknowledged(configuration.GetMinMajoritySize())
 	var copies cluster.Set
 	for member := range voters.All() {
 		if entry := e[member]; !entry.Suspect.IsZero() && !marksStay {

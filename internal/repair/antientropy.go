@@ -16,13 +16,15 @@ import (
 func (r *Repairer) runAntiEntropy(ctx context.Context) {
 	// resumeBelow has the end of the range that each deferred pass left over.
 	var resumeBelow [record.MaxMembers]record.Version
-	interval := r.options.PassInterval / time.Duration(max(1, len(r.peers)))
+	getInterval := func() time.Duration {
+		return r.options.PassInterval / time.Duration(max(1, len(r.cluster.ListPeers())))
+	}
 	// A member that has just started may be behind, and a turn before the first status reply would delay its catch-up.
-	r.waitWhileVoting(ctx, time.Now().Add(interval), r.options.RecoveryInterval, r.hasDonor)
+	r.waitWhileVoting(ctx, time.Now().Add(getInterval()), r.options.RecoveryInterval, r.hasDonor)
 	for turn := 0; r.isVoting() && ctx.Err() == nil; turn++ {
-		next := time.Now().Add(interval)
-		if len(r.peers) > 0 {
-			member := r.peers[turn%len(r.peers)]
+		next := time.Now().Add(getInterval())
+		if peers := r.cluster.ListPeers(); len(peers) > 0 {
+			member := peers[turn%len(peers)]
 			if r.puller.GetPeers()[member].IsDonor() {
 				resumeBelow[member] = r.pullFromPeer(ctx, member, resumeBelow[member])
 			} else if !r.hasDonor() {
@@ -66,7 +68,7 @@ func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Vers
 	if errors.Is(err, pull.ErrDeferred) {
 		end = pass.ResumeBelow
 	} else if !errors.Is(err, pull.ErrOnlyDeletesCopied) { // The watchdog logs that once, as a stall.
-		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.Names[member])
+		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.GetName(member))
 	}
 	r.recordPass(member, err)
 	return end

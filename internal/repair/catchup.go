@@ -21,13 +21,13 @@ func (r *Repairer) isCatchingUp() bool {
 // IsAloneBehind reports whether this member is in a long catch-up, while every other member votes and is
 // current. Those then answer clients faster, and have carried the same load during the outage.
 func (r *Repairer) IsAloneBehind() bool {
-	return r.puller.GetActivity().IsLong && r.isCatchingUp() && len(r.puller.SelectPeers(pull.Peer.IsDonor)) == len(r.peers)
+	return r.puller.GetActivity().IsLong && r.isCatchingUp() && len(r.puller.SelectPeers(pull.Peer.IsDonor)) == len(r.cluster.ListPeers())
 }
 
 // MayHaveStartedBehind covers the time before IsAloneBehind can tell. Clients that came then would meet cold caches,
 // and be sent away again.
 func (r *Repairer) MayHaveStartedBehind() bool {
-	if state := r.tracker.getState(); r.options.Now().Sub(state.startedAt).Abs() >= startTime || state.counters.Passes > 0 || len(r.peers) == 0 {
+	if state := r.tracker.getState(); r.options.Now().Sub(state.startedAt).Abs() >= startTime || state.counters.Passes > 0 || len(r.cluster.ListPeers()) == 0 {
 		return false
 	}
 	local, _ := r.getLocalStatus(context.Background()) // A store never fails this call.

@@ -143,8 +143,7 @@ func (c *collector) setBlocker(blocker string) {
 // getTakeoverDelay returns how long the collection of writer's tombstones must
 // stall before this member starts it. The writer itself retries first.
 func (c *collector) getTakeoverDelay(writer int) time.Duration {
-	size := c.cluster.Size()
-	rank := min((c.cluster.Self-writer+size)%size, maxTakeoverRank)
+	rank := min(c.cluster.GetConfiguration().Members.GetRank(c.cluster.Self, writer), maxTakeoverRank)
 	return c.options.getCollectionTime() * time.Duration(1+rank)
 }
 
@@ -206,7 +205,7 @@ func (c *collector) sweep(ctx context.Context) error {
 		}
 		listedAt, listedCount := time.Now(), 0
 		err := c.local.ScanTombstones(start, collectBatchSize, func(version record.Version, key []byte) {
-			writer := version.Member() % c.cluster.Size()
+			writer := version.Member() % record.MaxMembers
 			if schedule := &c.writers[writer]; listsAll && last[writer].IsZero() {
 				first := record.KeyVersion{Key: string(key), Version: version}
 				overdueEnd[writer] = schedule.beginSweep(first, c.isOverwritten(schedule.lowest), c.getTakeoverDelay(writer))
@@ -258,9 +257,10 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 	if err := c.waitForStep(ctx, keys); err != nil {
 		return 0, err
 	}
-	votes := c.queryVotes(ctx, keys)
+	configuration := c.cluster.GetConfiguration() // No collection spans two.
+	votes := c.queryVotes(ctx, configuration, keys)
 	if votes == nil {
-		if votes, err = c.requestVotes(ctx, keys); err != nil {
+		if votes, err = c.requestVotes(ctx, configuration, keys); err != nil {
 			return 0, err
 		}
 	}
@@ -282,7 +282,7 @@ func (c *collector) collectBatch(ctx context.Context, keys []record.KeyVersion) 
 		c.purges.Go(func() {
 			defer c.inGrace.Release(count)
 			if ctxtime.Sleep(ctx, c.options.TombstoneGrace) == nil && c.waitForStep(ctx, purge.Tombstones) == nil {
-				c.logFailure(ctx, "tombstone purge failed", c.purgeBatch(ctx, purge))
+				c.logFailure(ctx, "tombstone purge failed", c.purgeBatch(ctx, configuration, purge))
 			}
 		})
 	}
@@ -296,14 +296,14 @@ func (c *collector) confirmBatch(ctx context.Context, votes *batchVotes) (*repli
 	if len(confirm.Tombstones) == 0 {
 		return purge, nil
 	}
-	confirmed, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Confirm, confirm)
+	confirmed, err := pull.CallAllMembers(ctx, c.puller, votes.configuration, replica.Replica.Confirm, confirm)
 	if err != nil {
 		return nil, fmt.Errorf("confirm: %w", err)
 	}
 	refused := make([]bool, len(confirm.Tombstones))
-	for member := range c.cluster.GetConfiguration().Members.All() {
+	for member := range votes.configuration.Members.All() {
 		if confirmed[member].Incarnation != votes.incarnations[member] {
-			return nil, fmt.Errorf("member %s changed its incarnation between its vote and the confirmation", c.cluster.Names[member])
+			return nil, fmt.Errorf("member %s changed its incarnation between its vote and the confirmation", c.cluster.GetName(member))
 		}
 		purge.MinEpochs[member] = confirmed[member].Epoch
 		for _, index := range confirmed[member].Refused {
@@ -321,17 +321,17 @@ func (c *collector) confirmBatch(ctx context.Context, votes *batchVotes) (*repli
 // purgeBatch runs the third step. After an outage it repeats the request, because
 // a member that has missed it would otherwise keep the tombstones, and a digest
 // of its own, for the takeover delay.
-func (c *collector) purgeBatch(ctx context.Context, request *replica.PurgeRequest) error {
+func (c *collector) purgeBatch(ctx context.Context, configuration cluster.Configuration, request *replica.PurgeRequest) error {
 	for attempt := 1; ; attempt++ {
 		if err := c.inPurge.Acquire(ctx, 1); err != nil {
 			return err
 		}
-		_, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Purge, request)
+		_, err := pull.CallAllMembers(ctx, c.puller, configuration, replica.Replica.Purge, request)
 		c.inPurge.Release(1)
 		if err == nil {
 			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
 		}
-		if err == nil || attempt == purgeAttempts {
+		if err == nil || attempt == purgeAttempts || c.cluster.GetConfiguration() != configuration {
 			return err
 		}
 		for blocked := true; blocked; blocked = c.findBlocker() != "" {

@@ -24,12 +24,12 @@ func (c *collector) finishPending(ctx context.Context, votes *batchVotes) error 
 			owners = append(owners, votes.withPending[index].Version)
 		}
 	}
-	applied, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Apply, request)
+	applied, err := pull.CallAllMembers(ctx, c.puller, votes.configuration, replica.Replica.Apply, request)
 	if err != nil {
 		return fmt.Errorf("apply the pending history records: %w", err)
 	}
 	isUnfinished := map[record.Version]bool{}
-	for member := range c.cluster.GetConfiguration().Members.All() {
+	for member := range votes.configuration.Members.All() {
 		for index, result := range applied[member].Results {
 			if result.Outcome != replica.Stored {
 				isUnfinished[owners[index]] = true

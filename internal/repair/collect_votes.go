@@ -13,6 +13,7 @@ import (
 
 // batchVotes is the result of the first step of a collection.
 type batchVotes struct {
+	configuration cluster.Configuration
 	// unanimous has the tombstones for which each member has voted, under its element of incarnations.
 	unanimous    []record.KeyVersion
 	incarnations record.Incarnations
@@ -34,12 +35,12 @@ func (c *collector) visitCurrent(tombstones []record.KeyVersion, visit func(*rep
 
 // queryVotes returns nil unless all members report a vote for each current one of tombstones.
 // That is the usual case, and they answer it from their slot tables, without a lookup or a commit.
-func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersion) *batchVotes {
+func (c *collector) queryVotes(ctx context.Context, configuration cluster.Configuration, tombstones []record.KeyVersion) *batchVotes {
 	request := &replica.QueryRequest{
 		Background: true, Keys: make([]record.KeyVersion, 0, len(tombstones)), SlotDigests: make([]uint64, 0, len(tombstones)),
 	}
 	areLocalVotes := true // This member's own slot digest would pass any entry as a vote.
-	votes := &batchVotes{origin: c.cluster.CaptureOrigin()}
+	votes := &batchVotes{configuration: configuration, origin: c.cluster.CaptureOrigin()}
 	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
 		votes.addPending(&entry.Entry)
 		request.Keys, request.SlotDigests = append(request.Keys, entry.KeyVersion()), append(request.SlotDigests, entry.SlotDigest)
@@ -48,12 +49,12 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 	if err != nil || !areLocalVotes {
 		return nil
 	}
-	replies, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Query, request)
+	replies, err := pull.CallAllMembers(ctx, c.puller, configuration, replica.Replica.Query, request)
 	if err != nil {
 		return nil
 	}
 	votes.unanimous, votes.currentCount = request.Keys, len(request.Keys)
-	for member := range c.cluster.GetConfiguration().Members.All() {
+	for member := range configuration.Members.All() {
 		if len(replies[member].Differences) > 0 {
 			return nil
 		}
@@ -63,7 +64,7 @@ func (c *collector) queryVotes(ctx context.Context, tombstones []record.KeyVersi
 }
 
 // requestVotes sends the current ones of tombstones to all members.
-func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVersion) (*batchVotes, error) {
+func (c *collector) requestVotes(ctx context.Context, configuration cluster.Configuration, tombstones []record.KeyVersion) (*batchVotes, error) {
 	origin := c.cluster.CaptureOrigin()
 	items := make([]replica.Item, 0, len(tombstones))
 	err := c.visitCurrent(tombstones, func(entry *replica.LocalEntry) {
@@ -72,11 +73,11 @@ func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVer
 	if err != nil {
 		return nil, err
 	}
-	applied, err := c.applyTombstones(ctx, origin, items)
+	applied, err := c.applyTombstones(ctx, configuration, origin, items)
 	if err != nil {
 		return nil, fmt.Errorf("apply: %w", err)
 	}
-	votes, members := &batchVotes{currentCount: len(items), origin: origin}, slices.Collect(c.cluster.GetConfiguration().Members.All())
+	votes, members := &batchVotes{configuration: configuration, currentCount: len(items), origin: origin}, slices.Collect(configuration.Members.All())
 	for _, member := range members {
 		votes.incarnations[member] = applied[member].Incarnation
 	}
@@ -91,13 +92,15 @@ func (c *collector) requestVotes(ctx context.Context, tombstones []record.KeyVer
 
 // applyTombstones asks all members for their votes. Those that have promised a higher
 // version are asked again with the proof that the others have given.
-func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, tombstones []replica.Item) ([record.MaxMembers]*replica.ApplyReply, error) {
+func (c *collector) applyTombstones(
+	ctx context.Context, configuration cluster.Configuration, origin replica.Origin, tombstones []replica.Item,
+) ([record.MaxMembers]*replica.ApplyReply, error) {
 	request := &replica.ApplyRequest{Origin: origin, Background: true, Items: tombstones}
-	applied, err := pull.CallAllMembers(ctx, c.puller, replica.Replica.Apply, request)
+	applied, err := pull.CallAllMembers(ctx, c.puller, configuration, replica.Replica.Apply, request)
 	if err != nil {
 		return applied, err
 	}
-	configuration, isRepeated := c.cluster.GetConfiguration(), false
+	isRepeated := false
 	proven := &replica.ApplyRequest{Origin: origin, Background: true, Items: slices.Clone(tombstones)}
 	for index := range tombstones {
 		var votes cluster.Set
@@ -112,5 +115,5 @@ func (c *collector) applyTombstones(ctx context.Context, origin replica.Origin, 
 	if !isRepeated {
 		return applied, nil
 	}
-	return pull.CallAllMembers(ctx, c.puller, replica.Replica.Apply, proven)
+	return pull.CallAllMembers(ctx, c.puller, configuration, replica.Replica.Apply, proven)
 }

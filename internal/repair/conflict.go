@@ -74,7 +74,7 @@ func (r *Repairer) stopVotingAfterRollback(ctx context.Context) {
 func (r *Repairer) publishPoll(state *trackedState, polled int, isAnswered bool, local *replica.StatusReply) {
 	usable, excluded := state.polls.selectUsable(local)
 	var conflictingVoters cluster.Set
-	for _, member := range r.peers {
+	for _, member := range r.cluster.ListPeers() {
 		conflict, previous := excluded[member].Conflict, state.excluded[member].Conflict
 		r.puller.SetPeer(member, usable[member])
 		// Without a new answer, a handshake may know better.
@@ -82,7 +82,7 @@ func (r *Repairer) publishPoll(state *trackedState, polled int, isAnswered bool,
 			r.cluster.Excluded[member].Store(conflict != "")
 		}
 		if conflict != "" && conflict != previous {
-			r.options.Logger.Error("a peer conflicts, and gets only status requests", "peer", r.cluster.Names[member], "cause", conflict,
+			r.options.Logger.Error("a peer conflicts, and gets only status requests", "peer", r.cluster.GetName(member), "cause", conflict,
 				"peer_history", excluded[member].Status.History.ID.String(), "history", local.History.ID.String())
 		}
 		if conflict != "" && excluded[member].Status.Voting {

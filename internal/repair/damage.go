@@ -134,7 +134,7 @@ func (r *Repairer) resolveDamage(
 			failures = cmp.Or(failures, group.salvager.salvageRecord(ctx, write.Key))
 		}
 	}
-	for _, member := range r.peers {
+	for _, member := range r.cluster.ListPeers() {
 		pullContext := ctx
 		if !slow.Contains(member) { // Otherwise no other peer has these keys.
 			pullContext = pull.WithReplaceableDonor(ctx)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"plenum/internal/record"
 	"plenum/internal/replica"
 )
 
@@ -53,5 +54,5 @@ func (p reportingReplica) Apply(ctx context.Context, request *replica.ApplyReque
 
 // isSupersededOrigin is false for an origin.Member outside the cluster, which the store refuses.
 func (r *Repairer) isSupersededOrigin(origin replica.Origin) bool {
-	return origin.Member >= 0 && origin.Member < r.cluster.Size() && r.isSuperseded(origin.Member, origin.Epoch.Incarnation)
+	return origin.Member >= 0 && origin.Member < record.MaxMembers && r.isSuperseded(origin.Member, origin.Epoch.Incarnation)
 }

@@ -25,6 +25,7 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	defer pushes.Wait()
 	for ctxtime.Sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
+		r.stopVotingIfRemoved(ctx)
 		view, err := r.getCurrentView(ctx)
 		if err != nil {
 			continue
@@ -124,7 +125,7 @@ func (r *Repairer) mergeView(ctx context.Context, view *recovery.View) error {
 func (r *Repairer) mergeStatuses(ctx context.Context, view *recovery.View, peers cluster.Set) error {
 	for member := range (peers & view.GetPeers()).All() {
 		if err := r.mergeStatus(ctx, view.States[member].Status); err != nil {
-			return fmt.Errorf("store the state of member %s: %w", r.cluster.Names[member], err)
+			return fmt.Errorf("store the state of member %s: %w", r.cluster.GetName(member), err)
 		}
 	}
 	return r.refreshView(ctx, view)
@@ -168,7 +169,7 @@ func (r *Repairer) sendCheckedGossip(
 		go func() {
 			status, err := pull.Call(ctx, r.puller, member, replica.Replica.MergeGossip, gossip)
 			if err == nil && !isStored(status) {
-				err = fmt.Errorf("member %s knows a later state: %w", r.cluster.Names[member], pull.ErrDonorChanged)
+				err = fmt.Errorf("member %s knows a later state: %w", r.cluster.GetName(member), pull.ErrDonorChanged)
 			}
 			results <- result{member, err}
 		}()

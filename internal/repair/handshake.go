@@ -44,6 +44,13 @@ func (h *HandshakeCheck) GetStatus() *replica.StatusReply {
 	return status
 }
 
+// ObserveStatus lets this member reach the members that a peer knows, unless the two conflict.
+func (h *HandshakeCheck) ObserveStatus(member int, status *replica.StatusReply) {
+	if recovery.FindConflict(h.Cluster.Self, h.GetStatus(), member, status) == "" {
+		h.Cluster.ObserveStatus(member, status)
+	}
+}
+
 // IsExcluded reports whether member and this one must exchange nothing but their statuses.
 func (h *HandshakeCheck) IsExcluded(member int) bool {
 	if suspended := h.suspensions[member].Load(); suspended != nil && time.Now().Before(suspended.deadline) {
@@ -53,7 +60,7 @@ func (h *HandshakeCheck) IsExcluded(member int) bool {
 			}
 		}
 	}
-	return h.Cluster.Excluded[member].Load()
+	return h.Cluster.Excluded[member].Load() || !h.Cluster.IsPeer(member)
 }
 
 // compareWithPeers suspends member if ancestry, which may be nil, conflicts with that of another peer. A disk that is empty or from
@@ -64,7 +71,7 @@ func (h *HandshakeCheck) compareWithPeers(member int, ancestry *replica.Ancestry
 	h.ancestries[member] = nil
 	var opponents cluster.Set
 	for peer, other := range h.ancestries {
-		if ancestry != nil && other != nil && (isEmpty || other.History.ID == ancestry.History.ID) && recovery.FindAncestryConflict(*ancestry, *other) != "" {
+		if ancestry != nil && other != nil && h.Cluster.IsPeer(peer) && (isEmpty || other.History.ID == ancestry.History.ID) && recovery.FindAncestryConflict(*ancestry, *other) != "" {
 			opponents.Add(peer)
 		}
 	}
@@ -95,7 +102,7 @@ func (h *HandshakeCheck) CheckStatus(member int, status, known *replica.StatusRe
 		h.supersedeOldVoter(member, status, known)
 	case status.ProtocolVersion < replica.Version5:
 		return fmt.Errorf("%[1]s runs an earlier release, and conflicts with %[2]s (%[3]s): upgrade %[1]s, and then follow its status",
-			h.Cluster.Names[member], h.Cluster.Names[h.Cluster.Self], conflict)
+			h.Cluster.GetName(member), h.Cluster.GetName(h.Cluster.Self), conflict)
 	}
 	return nil
 }
@@ -111,7 +118,7 @@ func (h *HandshakeCheck) supersedeOldVoter(member int, status, known *replica.St
 	superseding[member] = status.Incarnation + 1
 	h.Local.SupersedeIncarnations(&superseding)
 	if known.Incarnations[member] <= status.Incarnation {
-		h.Logger.Warn("a peer votes with an old copy of its disk, and must recover", "peer", h.Cluster.Names[member],
+		h.Logger.Warn("a peer votes with an old copy of its disk, and must recover", "peer", h.Cluster.GetName(member),
 			"checkpoint", status.Checkpoint, "known_checkpoint", known.Checkpoints[member])
 	}
 }

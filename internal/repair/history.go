@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"plenum/internal/cluster"
@@ -29,7 +28,7 @@ func (r *Repairer) runHistoryChanges(ctx context.Context) {
 		}
 		delay := time.Duration(2*r.cluster.Self+min(failureCount, 10)) * r.options.StatusInterval
 		switch {
-		case err != nil || !view.NeedsNewHistory():
+		case err != nil || !view.NeedsNewHistory() || r.isStarting():
 			dueSince, failureCount = time.Time{}, 0
 		case dueSince.IsZero() && delay > 0:
 			dueSince = time.Now()
@@ -107,8 +106,8 @@ func (r *Repairer) changeHistory(ctx context.Context, view *recovery.View, isLos
 func (r *Repairer) FinishUpgrade(ctx context.Context, absentNames []string) error {
 	var absent cluster.Set
 	for _, name := range absentNames {
-		member := slices.Index(r.cluster.Names, name)
-		if member < 0 {
+		member, found := r.cluster.GetMembership().FindMember(name)
+		if !found {
 			return fmt.Errorf("%q is not a member; the members are %s", name, r.joinNames(r.cluster.GetConfiguration().Members))
 		}
 		absent.Add(member)

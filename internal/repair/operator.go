@@ -156,7 +156,8 @@ func (r *Repairer) pollAndMerge(ctx context.Context) (*recovery.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	peers, errs := pull.CallEach(r.peers, func(member int) (pull.Peer, error) {
+	members := r.cluster.ListPeers()
+	peers, errs := pull.CallEach(members, func(member int) (pull.Peer, error) {
 		timeout := pull.StatusTimeout
 		if !polls.peers[member].IsReachable() {
 			timeout = unreachableTimeout
@@ -165,11 +166,11 @@ func (r *Repairer) pollAndMerge(ctx context.Context) (*recovery.View, error) {
 		defer cancel()
 		return r.readPeerState(ctx, member, false)
 	})
-	for _, member := range r.peers {
+	for _, member := range members {
 		polls.add(member, peers[member], errs[member], local.IsEmpty())
 	}
 	usable, excluded := polls.selectUsable(local)
-	for _, member := range r.peers {
+	for _, member := range members {
 		view.States[member] = recovery.Member(usable[member])
 	}
 	view.Excluded = excluded

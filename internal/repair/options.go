@@ -22,6 +22,10 @@ type Options struct {
 	// MaxUnseenRollbacks is recovery.View.MaxUnseenRollbacks. It is a pointer because 0 is not the default.
 	MaxUnseenRollbacks *int
 
+	// StartDelay is how long a member that has started waits before it resumes without a cover of voters. Its disk may be from before a
+	// change of the members, and only the connections of the present ones can then tell it so. Zero is no delay.
+	StartDelay time.Duration
+
 	// CallTimeout bounds each request to a member.
 	CallTimeout time.Duration
 	// StatusInterval separates the status calls of a voting member to a peer,

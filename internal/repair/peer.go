@@ -39,7 +39,7 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		err = replica.ErrFailed
 	}
 	if err != nil {
-		return pull.Peer{}, fmt.Errorf("status of member %s: %w", r.cluster.Names[member], err)
+		return pull.Peer{}, fmt.Errorf("status of member %s: %w", r.cluster.GetName(member), err)
 	}
 	after, err := r.getLocalStatus(ctx)
 	if err != nil {
@@ -49,8 +49,9 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		if after.History.ID != local.History.ID {
 			return r.readPeerState(ctx, member, recordIncarnation) // The status may predate that change.
 		}
-		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.Names[member]}
+		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.GetName(member)}
 	}
+	r.cluster.ObserveStatus(member, status)
 	if recordIncarnation {
 		r.local.SupersedeIncarnations(&status.Incarnations)
 	} else if !r.cluster.Excluded[member].Load() {
@@ -63,7 +64,7 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 func (r *Repairer) registerWithPeer(ctx context.Context, member int, local *replica.StatusReply) (*replica.StatusReply, error) {
 	view := r.getTrackedView()
 	view.SetSelf(local)
-	if !view.SelectGossipPeers().Contains(member) {
+	if !view.SelectGossipPeers().Contains(member) && (!local.Voting || !view.Passive.Contains(member)) {
 		return nil, fmt.Errorf("too few members are reachable to exchange gossip: %w", pull.ErrDonorChanged)
 	}
 	gossip := local.GetGossip()
@@ -73,10 +74,16 @@ func (r *Repairer) registerWithPeer(ctx context.Context, member int, local *repl
 
 // newView returns a view in which all members are unreachable.
 func (r *Repairer) newView() *recovery.View {
-	return &recovery.View{
-		Configuration: r.cluster.GetConfiguration(), Self: r.cluster.Self, Names: r.cluster.Names,
-		Known: r.local.GetHeader().Incarnations, Vouched: r.local.GetAssertion(), MaxUnseenRollbacks: *r.options.MaxUnseenRollbacks,
+	view := &recovery.View{
+		Self: r.cluster.Self, Known: r.local.GetHeader().Incarnations, Vouched: r.local.GetAssertion(), MaxUnseenRollbacks: *r.options.MaxUnseenRollbacks,
 	}
+	r.setViewMembership(view)
+	return view
+}
+
+func (r *Repairer) setViewMembership(view *recovery.View) {
+	view.SetMembership(r.cluster.GetLatestMembership())
+	view.Names[view.Self], view.IsRemoved = r.cluster.GetName(view.Self), r.cluster.IsRemoved()
 }
 
 // getTrackedView returns a view of the peers as the monitor last saw them.
@@ -106,6 +113,7 @@ func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
 	if local.Failed {
 		return fmt.Errorf("%w: %s", replica.ErrFailed, local.Reason)
 	}
+	r.setViewMembership(view)
 	view.SetSelf(local)
 	view.Known, view.Vouched = local.Incarnations, r.local.GetAssertion()
 	view.MarkStalePeers()
@@ -116,6 +124,9 @@ func (r *Repairer) refreshView(ctx context.Context, view *recovery.View) error {
 // donors and explains delays; a decision to vote or to remove reads its own.
 func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	for {
+		if !r.waitUntilPeer(ctx, member) {
+			return
+		}
 		generation := r.tracker.getState().generation
 		statusContext, cancel := context.WithTimeout(ctx, pull.StatusTimeout)
 		before, _ := r.getLocalStatus(ctx) // A store never fails this call.
@@ -149,6 +160,26 @@ func (r *Repairer) monitorPeer(ctx context.Context, member int) {
 	}
 }
 
+// waitUntilPeer forgets a member that has been removed, and waits for the next one with its index. It returns false if ctx ends first.
+func (r *Repairer) waitUntilPeer(ctx context.Context, member int) bool {
+	if r.cluster.IsPeer(member) {
+		return true
+	}
+	r.cluster.CatchingUp[member].Store(false)
+	r.cluster.Excluded[member].Store(false)
+	r.tracker.update(func(state *trackedState) {
+		state.polls.add(member, pull.Peer{}, nil, false)
+		state.peers[member], state.excluded[member] = peerState{}, recovery.Exclusion{}
+		r.puller.SetPeer(member, pull.Peer{})
+	})
+	for !r.cluster.IsPeer(member) {
+		if ctxtime.Sleep(ctx, r.options.StatusInterval/2) != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // checkOwnDisk acts if a peer has seen an epoch or a checkpoint that this disk, with the later status local, never had. A voter stops
 // voting: its witness was restored with the disk. Any other member stores that fact, because the peer may be gone before its gossip may be merged.
 func (r *Repairer) checkOwnDisk(ctx context.Context, local *replica.StatusReply, member int, peer *replica.StatusReply) {
@@ -156,7 +187,7 @@ func (r *Repairer) checkOwnDisk(ctx context.Context, local *replica.StatusReply,
 	switch {
 	case local.Failed || local.Stale || local.DataLost || disk == recovery.DiskVoting || disk == recovery.DiskIntact:
 	case local.Voting:
-		reason := fmt.Sprintf("the disk is an old copy: member %s has seen a later state of it", r.cluster.Names[member])
+		reason := fmt.Sprintf("the disk is an old copy: member %s has seen a later state of it", r.cluster.GetName(member))
 		r.options.Logger.Error("stopped voting", "reason", reason)
 		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
 	default:
@@ -167,5 +198,5 @@ func (r *Repairer) checkOwnDisk(ctx context.Context, local *replica.StatusReply,
 }
 
 func (r *Repairer) joinNames(members cluster.Set) string {
-	return recovery.JoinNames(r.cluster.Names, members)
+	return recovery.JoinNames(r.cluster.GetLatestMembership().GetNames(), members)
 }

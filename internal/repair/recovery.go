@@ -80,7 +80,7 @@ func (c *recoveryRun) advance(ctx context.Context) (bool, error) {
 	}
 	c.MeasureResumeWait(view, time.Now())
 	switch {
-	case !view.HasGossipQuorum() || !c.HasValidIncarnation(view):
+	case !view.HasGossipQuorum() || !c.HasValidIncarnation(view) || c.isStarting() && !view.IsCover(view.SelectVoters()):
 		c.setAdvice(view.Advise())
 		return false, nil
 	case view.States[view.Self].Disk == recovery.DiskStale:
@@ -119,7 +119,7 @@ func (c *recoveryRun) planSyncs(view *recovery.View) []int {
 func (c *recoveryRun) prepareView(ctx context.Context) (*recovery.View, error) {
 	view := c.getTrackedView()
 	err := c.mergeView(ctx, view)
-	if err != nil || !view.HasGossipQuorum() || !c.NeedsIncarnation(view) {
+	if err != nil || !view.HasGossipQuorum() || !c.NeedsIncarnation(view) || view.States[view.Self].Status.Standing.Number != view.Number {
 		return view, err
 	}
 	c.syncs.stop()
@@ -187,6 +187,19 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) 
 	if err := c.pullOnce(ctx, donor); err != nil {
 		return err
 	}
+	if err := c.certifyDonor(ctx, donor); err != nil {
+		return err
+	}
+	// If the fences make this disk stale, a drop pass comes next.
+	last, err := c.mergeFences(ctx, donor)
+	if err == nil && last.IsStale() {
+		return pull.ErrDonorChanged
+	}
+	return err
+}
+
+// certifyDonor gives this member each record that donor had at the start of the session, or a newer one, or a suspect mark.
+func (r *Repairer) certifyDonor(ctx context.Context, donor *pull.Session) error {
 	// Damage is listed before the pass. A repair or revert during the pass puts
 	// a record at a version that the pass may have left behind, and takes the
 	// key off the list.
@@ -198,23 +211,20 @@ func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) 
 	if err := forEachDamagePage(ctx, listDamage, markPage); err != nil {
 		return err
 	}
-	if err := (&pull.Pass{Session: donor, Certifying: true}).Run(ctx, record.AllVersions); err != nil {
-		return err
-	}
-	// If the fences make this disk stale, a drop pass comes next.
-	last, err := c.mergeFences(ctx, donor)
-	if err == nil && last.IsStale() {
-		return pull.ErrDonorChanged
-	}
-	return err
+	return (&pull.Pass{Session: donor, Certifying: true}).Run(ctx, record.AllVersions)
 }
 
 // completeRecovery takes the steps from the last sync to the first vote.
 func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View) error {
 	completion := c.PlanCompletion(view)
 	if completion.NeedsProof {
-		if err := c.puller.ProveVotes(ctx); err != nil {
+		if err := c.puller.ProveVotes(ctx, record.AllVersions, view.IsCover); err != nil {
 			return fmt.Errorf("check the votes on an old disk: %w", err)
+		}
+	}
+	if completion.NeedsTransferProof {
+		if err := c.proveMissedTransfer(ctx, view); err != nil {
+			return fmt.Errorf("check the votes from before a change of the members: %w", err)
 		}
 	}
 	gossip := view.States[view.Self].Status.GetGossip()
@@ -230,6 +240,11 @@ func (c *recoveryRun) completeRecovery(ctx context.Context, view *recovery.View)
 	}
 	if err := c.local.MergeProposalBound(completion.ProposalBound); err != nil {
 		return err
+	}
+	if view.RequiredTransfer > 0 {
+		if err := c.local.MarkTransferred(ctx, view.RequiredTransfer); err != nil {
+			return err
+		}
 	}
 	if err := c.local.CommitRecovery(c.Incarnation); err != nil {
 		return err

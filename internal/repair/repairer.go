@@ -7,6 +7,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,13 +30,12 @@ type Repairer struct {
 	tracker *tracker
 	// puller also has the status of each peer, as the monitor last saw it.
 	puller *pull.Puller
-	// peers has the indexes of the other members, in the order of preference.
-	peers []int
 	// incarnationLock makes the check and the start of an incarnation one
 	// step. It is a channel because its holder waits for a commit.
 	incarnationLock chan struct{}
 	// historyLock admits one change of the history at a time.
-	historyLock *semaphore.Weighted
+	historyLock   *semaphore.Weighted
+	startDeadline time.Time
 	// checkpointedDigest covers the records from before the last checkpoint of this process, or nil.
 	checkpointedDigest atomic.Pointer[record.Digest]
 }
@@ -48,11 +48,11 @@ func New(cluster *members.Cluster, local replica.Repairable, options Options) *R
 		tracker:         &tracker{state: trackedState{startedAt: options.Now(), recoveryPhase: PhaseWaiting}},
 		incarnationLock: make(chan struct{}, 1),
 		historyLock:     semaphore.NewWeighted(1),
+		startDeadline:   time.Now().Add(options.StartDelay),
 	}
 	r.puller = pull.New(cluster, pullTarget{local, r}, pull.Options{
 		Logger: options.Logger, CallTimeout: options.CallTimeout, PassInterval: options.PassInterval, SettleDelay: options.SettleDelay,
 	})
-	r.peers = r.puller.SelectPeers(func(pull.Peer) bool { return true })
 	return r
 }
 
@@ -60,9 +60,12 @@ func New(cluster *members.Cluster, local replica.Repairable, options Options) *R
 // then be called again.
 func (r *Repairer) Run(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, member := range r.peers {
-		group.Go(func() { r.monitorPeer(ctx, member) })
+	for member := range r.cluster.Replicas {
+		if member != r.cluster.Self {
+			group.Go(func() { r.monitorPeer(ctx, member) })
+		}
 	}
+	group.Go(func() { r.runTransfers(ctx) })
 	group.Go(func() { r.runGossip(ctx) })
 	group.Go(func() { r.runHistoryChanges(ctx) })
 	group.Go(func() { r.runDamageRepair(ctx) })
@@ -76,6 +79,8 @@ func (r *Repairer) Run(ctx context.Context) {
 	}
 	group.Wait()
 }
+
+func (r *Repairer) isStarting() bool { return time.Now().Before(r.startDeadline) }
 
 func (r *Repairer) isVoting() bool { return r.local.GetHeader().Voting }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/meter"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -150,20 +151,17 @@ func (r *Repairer) GetReport() Report {
 	report.BelowFloorsSeconds = r.cluster.Scheduler.GetState().BelowFloors.Seconds()
 	if !r.isVoting() {
 		report.State, report.Phase = "recovering", state.recoveryPhase
-		report.setAdvice(state.advice, r.cluster.Names)
+		report.setAdvice(state.advice, r.cluster.GetLatestMembership().GetNames())
 	}
 	r.describeHistory(&report)
 	report.CatchUp, report.CatchUpBytes = r.puller.GetCatchUpProgress()
 	if report.CatchUp != nil {
 		report.Phase = PhaseCatchingUp
 	}
-	for member, name := range r.cluster.Names {
-		if member == r.cluster.Self {
-			continue
-		}
+	for member := range cluster.NewSet(r.cluster.ListPeers()...).All() {
 		peer := &state.peers[member]
 		entry := PeerReport{
-			Name: name, Reachable: peers[member].IsReachable(),
+			Name: r.cluster.GetName(member), Reachable: peers[member].IsReachable(),
 			BehindSeconds: getAgeSeconds(now, peer.behindSince), BytesExchanged: r.puller.GetBytesExchanged(member),
 		}
 		if !peer.verifiedAt.IsZero() {
@@ -178,8 +176,10 @@ func (r *Report) setAdvice(advice recovery.Advice, names []string) {
 	r.Blocker, r.NextAction, r.NextCommand = advice.Blocker, advice.NextAction, advice.Command
 	if r.PeerCommand = nil; advice.CommandPeers != 0 {
 		r.NextCommand, r.PeerCommand = "", &PeerCommand{Command: advice.Command}
-		for member := range advice.CommandPeers.All() {
-			r.PeerCommand.Peers = append(r.PeerCommand.Peers, names[member])
+		for member, name := range names {
+			if advice.CommandPeers.Contains(member) {
+				r.PeerCommand.Peers = append(r.PeerCommand.Peers, name)
+			}
 		}
 	}
 }

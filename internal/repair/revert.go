@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"plenum/internal/cluster"
 	"plenum/internal/pull"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
@@ -29,7 +30,10 @@ func (r *Repairer) ListDamagedWrites(ctx context.Context) ([]DamagedWrite, error
 	// Each such key is uncountable on a majority, and so on one of any cover. The others may be copying back whole disks.
 	listers := slices.SortedStableFunc(view.Members.All(), func(a, b int) int {
 		return cmp.Compare(view.States[a].Status.DamagedCount, view.States[b].Status.DamagedCount)
-	})[:view.GetCoverSize()]
+	})
+	for view.IsCover(cluster.NewSet(listers[:len(listers)-1]...)) {
+		listers = listers[:len(listers)-1]
+	}
 	writes := map[string]DamagedWrite{}
 	addPage := func(page []record.KeyVersion) error {
 		members, err := r.surveyAllMembers(ctx, page)
@@ -83,7 +87,7 @@ func (r *Repairer) RevertDamagedWrites(ctx context.Context, writes []record.KeyV
 				}
 				header, err := target.Vouch(ctx, request)
 				if err != nil {
-					err = fmt.Errorf("revert damaged writes on %s: %w", r.cluster.Names[member], err)
+					err = fmt.Errorf("revert damaged writes on %s: %w", r.cluster.GetName(member), err)
 				}
 				return header, err
 			})

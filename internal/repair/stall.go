@@ -161,11 +161,15 @@ func (r *Repairer) getJobStates(local *replica.StatusReply) []replica.JobState {
 		Progress: sumEpochs(local), Timeout: r.getCollectionTimeout(),
 		Cause: cmp.Or(state.collectionBlocker, fmt.Sprintf("No member purges the %d tombstones.", local.TombstoneCount)),
 	}}
+	jobs = append(jobs, replica.JobState{
+		Name: "transfer", HasWork: local.Voting && local.Standing.Transferred < r.cluster.GetMembership().PendingTransfer,
+		Progress: activity.Progress, Cause: cmp.Or(describeFailure(state.transferFailure), pullCause),
+	})
 	// Passes over the other peers would hide that those over one peer keep failing.
 	for _, member := range donors {
 		failure := state.peers[member].passFailure
 		jobs = append(jobs, replica.JobState{
-			Name: "anti-entropy with " + r.cluster.Names[member], Timeout: passTimeout,
+			Name: "anti-entropy with " + r.cluster.GetName(member), Timeout: passTimeout,
 			HasWork: local.Voting && !catchingUp && failure != nil, Cause: describeFailure(failure),
 		})
 	}

@@ -40,7 +40,7 @@ func (r *Repairer) watchTentativeRecords(ctx context.Context) {
 // findOldestTentative returns the oldest tentative record and the count of all. It
 // returns none unless all members vote, since the missing votes may be one member's.
 func (r *Repairer) findOldestTentative(ctx context.Context) (oldest record.KeyVersion, count uint64) {
-	if len(r.puller.SelectPeers(pull.Peer.IsVoter)) < len(r.peers) {
+	if len(r.puller.SelectPeers(pull.Peer.IsVoter)) < len(r.cluster.ListPeers()) {
 		return oldest, 0
 	}
 	local, err := r.getLocalStatus(ctx)

@@ -1,7 +1,9 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 
 	"plenum/internal/cluster"
 	"plenum/internal/pull"
@@ -48,12 +50,15 @@ func (r *Repairer) mayLearnMore(s *survey) bool { return s.abandoned&^r.puller.S
 // member's incarnation. This member then takes over the peer's fences: if it removes a
 // record because a peer has purged the key, it must refuse what that peer refuses.
 func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion, isEnough func(cluster.Set) bool) (*survey, error) {
-	members := cluster.NewSet(r.puller.SelectPeers(pull.Peer.IsReachable)...)
+	members, number := cluster.NewSet(r.puller.SelectPeers(pull.Peer.IsReachable)...), r.cluster.GetLatestMembership().Number
 	var replies [record.MaxMembers]*replica.QueryReply
 	peers, errs, abandoned := pull.CallUntilEnough(ctx, r.puller, members, isEnough, func(ctx context.Context, member int) (pull.Peer, error) {
 		donor, err := r.puller.OpenSession(ctx, member)
 		if err != nil {
 			return pull.Peer{}, err
+		}
+		if donor.Status.Standing.Number != number {
+			return pull.Peer{}, pull.ErrDonorChanged
 		}
 		if replies[member], err = donor.QueryEntries(ctx, record.GetKeys(keys)...); err != nil {
 			return pull.Peer{}, err
@@ -73,5 +78,10 @@ func (r *Repairer) surveyPeers(ctx context.Context, keys []record.KeyVersion, is
 			result.entries[difference.Index][member] = &difference.Entry
 		}
 	}
-	return result, r.refreshView(ctx, result.View)
+	err := r.refreshView(ctx, result.View)
+	if result.Number != number {
+		// The entries may be from before a transfer.
+		err = cmp.Or(err, fmt.Errorf("the members have changed: %w", pull.ErrDonorChanged))
+	}
+	return result, err
 }

@@ -18,6 +18,7 @@ type tracker struct {
 }
 
 type trackedState struct {
+	transferFailure error
 	// generation rises when a recovery begins. A status that was requested in
 	// an earlier generation is discarded.
 	generation uint64

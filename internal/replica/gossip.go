@@ -27,6 +27,8 @@ type Ancestry struct {
 	ClusterVersion int
 	// Legacy is nil unless History.ID is zero.
 	Legacy *LegacyGossip
+	// Membership is nil until the members have changed.
+	Membership *Membership
 }
 
 // IsEmpty reports whether the disk belongs to no history yet, not even to that from before the upgrade.
@@ -42,7 +44,10 @@ func (a *Ancestry) IsPending(id HistoryID) bool {
 
 // Activate changes to the history id, which has no forks yet.
 func (a *Ancestry) Activate(id, predecessor HistoryID) {
-	*a = Ancestry{History: History{ID: id, Predecessor: predecessor}, Checkpoints: a.Checkpoints, ClusterVersion: max(a.ClusterVersion, Version5)}
+	*a = Ancestry{
+		History: History{ID: id, Predecessor: predecessor}, Checkpoints: a.Checkpoints, ClusterVersion: max(a.ClusterVersion, Version5),
+		Membership: a.Membership,
+	}
 }
 
 // Follow activates the history of other if a is empty or has it pending.
@@ -68,6 +73,12 @@ func (g *Gossip) Merge(other *Gossip) {
 	g.History.mergePending(&source.History)
 	g.ClusterVersion = max(g.ClusterVersion, source.ClusterVersion)
 	g.Legacy = g.Legacy.merge(source.Legacy)
+	if g.Membership.GetNumber() < source.Membership.GetNumber() {
+		g.Membership = source.Membership
+		for member := range g.Incarnations {
+			g.Incarnations[member] = max(g.Incarnations[member], g.Membership.Slots[member].MinIncarnation)
+		}
+	}
 }
 
 // Includes reports whether g can do without merging other, which must not conflict with it.
@@ -101,8 +112,11 @@ func (a *Ancestry) Code(c *wire.Codec) {
 	a.History.Code(c)
 	a.Forks.Code(c)
 	wire.Int(c, &a.ClusterVersion)
-	hasLegacy := a.Legacy != nil
-	if c.Flags(&hasLegacy); hasLegacy {
+	hasLegacy, hasMembership := a.Legacy != nil, a.Membership != nil
+	if c.Flags(&hasLegacy, &hasMembership); hasMembership {
+		CodeMembership(c, &a.Membership)
+	}
+	if hasLegacy {
 		CodeLegacy(c, &a.Legacy, func(legacy *LegacyGossip) {
 			legacy.codeMessage(c)
 			legacy.CodeUpgradeIDs(c)

@@ -58,6 +58,8 @@ type LocalReader interface {
 	GetHeader() Header
 	// GetClusterVersion returns the cluster version that this member has stored; see Version5. It never blocks.
 	GetClusterVersion() int
+	// GetMembership returns the membership that this member has stored, or nil. It never blocks.
+	GetMembership() *Membership
 	// GetOperationEpoch returns the epoch for client operations: the disk
 	// epoch, or (incarnation, 0) if BeginIncarnation has been called since.
 	GetOperationEpoch() record.Epoch
@@ -113,6 +115,8 @@ type LocalRecovery interface {
 	// MergeProposalBound durably raises the proposal bound to a donor's StatusReply.ProposalBound, and treats all
 	// versions below that as promised.
 	MergeProposalBound(bound uint64) error
+	// MarkTransferred durably raises Standing.Transferred to number.
+	MarkTransferred(ctx context.Context, number uint32) error
 	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
 	// Status.IndexRebuilt.
 	ClearStale(epoch record.Epoch) error

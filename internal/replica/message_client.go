@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recycle"
 	"plenum/internal/wire"
@@ -12,7 +13,7 @@ import (
 
 // Header starts every reply and says whether the reply can be counted.
 //
-// Voting, Incarnation and DiskEpoch are read before the operation, and the
+// Voting, Incarnation, DiskEpoch and Standing.Transferred are read before the operation, and the
 // other fields after it. A reply therefore never claims an incarnation that
 // began during the call, and reveals every incarnation recorded before its end.
 type Header struct {
@@ -28,7 +29,13 @@ type Header struct {
 	// ClockFloor is at least the Time of every confirmed or purged tombstone.
 	ClockFloor uint64
 	// Clock is at least the Time of every proposal that the member has seen.
-	Clock uint64
+	Clock    uint64
+	Standing cluster.Standing
+}
+
+// CountsIn reports whether the reply is that of a voter in a round with configuration.
+func (h *Header) CountsIn(configuration cluster.Configuration) bool {
+	return h.Voting && configuration.Accepts(h.Standing)
 }
 
 // Reply is any reply of a Replica.
@@ -42,7 +49,12 @@ func (h *Header) GetReplyHeader() *Header { return h }
 
 // Code implements wire.Message.
 func (h *Header) Code(c *wire.Codec) {
-	c.Flags(&h.Voting, &h.Stale)
+	hasStanding := h.Standing != cluster.Standing{} && c.GetVersion() >= Version5
+	if c.Flags(&h.Voting, &h.Stale, &hasStanding); hasStanding {
+		wire.Int(c, &h.Standing.Number)
+		wire.Int(c, &h.Standing.MinNumber)
+		wire.Int(c, &h.Standing.Transferred)
+	}
 	wire.Int(c, &h.Incarnation)
 	h.DiskEpoch.Code(c)
 	h.Incarnations.Code(c)

@@ -57,12 +57,19 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		}
 		return
 	}
+	if membership, isMembership := value.Addr().Interface().(*Membership); isMembership {
+		defer func() {
+			membership.Members = 1<<record.MaxMembers - 1
+			membership.OldVoters, membership.NewVoters = membership.OldVoters>>1|1, membership.NewVoters>>1|1
+			membership.Leaving >>= 1
+		}()
+	}
 	switch value.Kind() {
 	case reflect.Bool:
 		value.SetBool(random.IntN(2) == 0)
 	case reflect.Int, reflect.Int64:
 		value.SetInt(random.Int64()>>random.IntN(64) - 1)
-	case reflect.Uint8, reflect.Uint16, reflect.Uint64:
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		value.SetUint(random.Uint64() >> random.IntN(65))
 	case reflect.String:
 		value.SetString(fmt.Sprint(random.Uint64())[:random.IntN(4)])

@@ -67,7 +67,7 @@ func (s *Store) MarkSuspect(writes []record.KeyVersion) error {
 		if next.Suspect.Less(writes[index].Version) {
 			next.Suspect = writes[index].Version
 		}
-		next.SuspectAfterLoss = next.SuspectAfterLoss || t.state.HasLostData(s.options.Member)
+		next.SuspectAfterLoss = next.SuspectAfterLoss || t.state.HasLostData(s.options.Member) || t.state.IsBeforeTransfer()
 		if next.Suspect != current.Suspect || next.SuspectAfterLoss != current.SuspectAfterLoss {
 			t.put(current, next)
 		}

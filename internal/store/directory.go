@@ -46,13 +46,14 @@ type identity struct {
 	ClusterID   string `json:"cluster_id"`
 	Member      int    `json:"member"`
 	MemberCount int    `json:"member_count"`
+	MemberID    string `json:"member_id,omitempty"`
 	// Salt seeds the log's checksums, so that no body can imitate a frame.
 	Salt     uint64 `json:"salt"`
 	Checksum uint32 `json:"checksum"`
 }
 
 func (i identity) computeChecksum() uint32 {
-	text := fmt.Appendf(nil, "%d %s %d %d %d", i.Format, i.ClusterID, i.Member, i.MemberCount, i.Salt)
+	text := fmt.Appendf(nil, "%d %s %d %d %d%s", i.Format, i.ClusterID, i.Member, i.MemberCount, i.Salt, i.MemberID)
 	return crc32.Checksum(text, crc32.MakeTable(crc32.Castagnoli))
 }
 
@@ -74,8 +75,13 @@ func (s *Store) prepareDirectory() error {
 		return err
 	}
 	stored, o := s.identity, &s.options
-	if stored.ClusterID != o.ClusterID || stored.Member != o.Member || stored.MemberCount != o.MemberCount {
-		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q",
+	if stored.ClusterID == o.ClusterID && stored.MemberID != o.MemberID {
+		return fmt.Errorf("the data directory belongs to the member with the member_id %q, but this one has %q; an added member needs empty directories",
+			stored.MemberID, o.MemberID)
+	}
+	if stored.ClusterID != o.ClusterID || stored.Member != o.Member || stored.MemberCount != o.MemberCount && o.MemberCount*stored.MemberCount != 0 {
+		return fmt.Errorf("the data directory belongs to member %d of %d in cluster %q, but this is member %d of %d in cluster %q; "+
+			"unless the file has a member_index, [members] must have the names with which the cluster was created",
 			stored.Member, stored.MemberCount, stored.ClusterID, o.Member, o.MemberCount, o.ClusterID)
 	}
 	s.createLogIndexAndBlobs()
@@ -165,7 +171,7 @@ func (s *Store) writeIdentity() error {
 		return fmt.Errorf("the data directory has segments but no %s file; %s", identityName, identityAdvice)
 	}
 	s.identity = identity{
-		ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount,
+		ClusterID: s.options.ClusterID, Member: s.options.Member, MemberCount: s.options.MemberCount, MemberID: s.options.MemberID,
 		Salt: rand.Uint64(),
 	}
 	return s.saveIdentity()

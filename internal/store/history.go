@@ -1,9 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -47,11 +50,27 @@ func (s *Store) ActivateHistory(ctx context.Context, id replica.HistoryID, isLos
 }
 
 // ResetHistory begins a new history whose only content is that of this disk, and returns its ID. All other members
-// must join it. The store must serve no one, and be closed afterwards.
-func (s *Store) ResetHistory() (replica.HistoryID, error) {
-	id := replica.NewHistoryID()
+// must join it, except those with absentNames, which it removes. firstNames are those with which the cluster was created. A change
+// of the members that was in progress is undone. The store must serve no one, and be closed afterwards.
+func (s *Store) ResetHistory(firstNames, absentNames []string) (replica.HistoryID, error) {
+	id, membership := replica.NewHistoryID(), s.GetMembership()
+	if membership != nil || len(absentNames) > 0 {
+		membership = cmp.Or(membership, replica.NewFirstMembership(firstNames))
+		members := membership.OldVoters
+		for _, name := range absentNames {
+			member, found := membership.FindMember(name)
+			if !found || member == s.options.Member {
+				return id, fmt.Errorf("%q is no other member; this disk knows %s", name, recovery.JoinNames(membership.GetNames(), membership.Members))
+			}
+			members.Remove(member)
+		}
+		if !membership.Members.Contains(s.options.Member) {
+			return id, errors.New("this disk is from after the removal of its member")
+		}
+		membership = recovery.ResetMembership(membership, members|cluster.NewSet(s.options.Member))
+	}
 	return id, s.replaceHistory(func(state *recovery.State) error {
-		state.ResetHistory(s.options.Member, id)
+		state.ResetHistory(s.options.Member, id, membership)
 		return nil
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/recovery"
 	"plenum/internal/replica"
@@ -37,10 +38,12 @@ func (m *votingState) findVotingBlocker(self int) string {
 func (s *Store) getHeaderSince(before *votingState) replica.Header {
 	m := s.votingState.Load()
 	hasFailed := s.lifecycle.GetFailure() != nil || s.running.Err() != nil && errors.Is(s.Err(), ErrReopen)
+	standing := m.GetStanding()
+	standing.Transferred = min(standing.Transferred, before.Transferred)
 	return replica.Header{
 		Voting: before.voting && m.voting && !hasFailed, Stale: before.stale || m.stale,
 		Incarnation: before.Incarnation, DiskEpoch: before.DiskEpoch,
-		Incarnations: m.observed, ClockFloor: m.ClockFloor, Clock: s.clock.Get(),
+		Incarnations: m.observed, ClockFloor: m.ClockFloor, Clock: s.clock.Get(), Standing: standing,
 	}
 }
 
@@ -91,7 +94,7 @@ func (s *Store) restoreVotingState() error {
 		start.EndProblem, err = s.log.FindCorruptEnd(position)
 	}
 	// A single node has no peer to supply the commit, so it must not answer until an operator has accepted the loss.
-	isStale := start.HasGaps || start.EndProblem != "" && s.options.MemberCount == 1
+	isStale := start.HasGaps || start.EndProblem != "" && s.isOnlyVoter()
 	if err == nil && start.EndProblem == "" && start.Witnessed == 0 && !start.HasGaps {
 		start.EndProblem, err = s.log.FindEndProblem(position)
 	}
@@ -148,6 +151,25 @@ func (s *Store) GetHeader() replica.Header { return s.getHeaderSince(s.votingSta
 // GetClusterVersion implements replica.LocalReader.
 func (s *Store) GetClusterVersion() int { return s.votingState.Load().Gossip.ClusterVersion }
 
+// GetMembership implements replica.LocalReader.
+func (s *Store) GetMembership() *replica.Membership { return s.votingState.Load().Gossip.Membership }
+
+// isOnlyVoter reports whether no other member's vote was needed for the writes that this one has acknowledged.
+func (s *Store) isOnlyVoter() bool {
+	if membership := s.GetMembership(); membership != nil {
+		return membership.GetVoters() == cluster.NewSet(s.options.Member)
+	}
+	return s.options.MemberCount == 1
+}
+
+// MarkTransferred implements replica.LocalRecovery.
+func (s *Store) MarkTransferred(ctx context.Context, number uint32) error {
+	return s.commit(ctx, &commitRequest{decide: func(t *transaction) error {
+		t.state.Transferred = max(t.state.Transferred, number)
+		return nil
+	}})
+}
+
 // GetOperationEpoch implements replica.LocalReader.
 func (s *Store) GetOperationEpoch() record.Epoch {
 	m := s.votingState.Load()
@@ -198,6 +220,7 @@ func (s *Store) BeginIncarnation(incarnation uint64) error {
 // MergeFences implements replica.LocalRecovery.
 func (s *Store) MergeFences(minEpochs *record.Epochs, clockFloor uint64) error {
 	return s.update(func(t *transaction) error {
+		t.state.NoteEarlierPurge(s.options.Member, minEpochs)
 		t.state.MergeFences(minEpochs, clockFloor)
 		return nil
 	})

@@ -22,7 +22,9 @@ type Options struct {
 	Witness Witness
 	// SkipsMigration is for tests. It leaves the member state as a release before disk format 4 would.
 	SkipsMigration bool
-	// ClusterID, Member and MemberCount must equal those of the first Open.
+	// ClusterID, Member, MemberID and MemberCount must equal those of the first Open. MemberID is replica.MemberSlot.ID.
+	// MemberCount is that with which the cluster was created, or 0 if the members are known to have changed.
+	MemberID            string
 	ClusterID           string
 	Member, MemberCount int
 

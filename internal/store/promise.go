@@ -137,15 +137,19 @@ func (s *Store) recordProposal(ctx context.Context, key string, proposal replica
 
 // checkOrigin returns ErrFenced if origin is below the minimum epoch in state.
 func (s *Store) checkOrigin(origin replica.Origin, state *schema.MemberState) error {
-	if origin.Member < 0 || origin.Member >= s.options.MemberCount {
-		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, s.options.MemberCount)
+	memberCount := s.options.MemberCount
+	if state.Gossip.Membership != nil || memberCount == 0 {
+		memberCount = record.MaxMembers // The minimum epochs fence the removed members.
+	}
+	if origin.Member < 0 || origin.Member >= memberCount {
+		return fmt.Errorf("origin member %d is not in a cluster of %d", origin.Member, memberCount)
 	}
 	// A write could replace a record that has yet to be quarantined.
 	if state.Joining {
 		return fmt.Errorf("the disk is joining a history: %w", replica.ErrNotVoting)
 	}
 	// Nothing would show which history the record is from, so it could reach the peers of any other.
-	if s.options.MemberCount > 1 && state.Gossip.IsEmpty() {
+	if memberCount > 1 && state.Gossip.IsEmpty() {
 		return fmt.Errorf("the disk is empty, and has no history yet: %w", replica.ErrNotVoting)
 	}
 	if minimum := state.MinEpochs[origin.Member]; origin.Epoch.Less(minimum) {

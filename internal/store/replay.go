@@ -17,7 +17,7 @@ func (s *Store) createLogIndexAndBlobs() {
 	o := &s.options
 	s.log = commitlog.New(s.directory, s.lifecycle, commitlog.Options{
 		Logger: o.Logger, MirrorFS: o.FS, Salt: s.identity.Salt, SegmentBytes: o.SegmentBytes, Readers: s.files,
-		IsOnlyCopy: o.MemberCount == 1 && !s.offline,
+		IsOnlyCopy: func() bool { return !s.offline && s.isOnlyVoter() },
 	})
 	s.index = keyindex.New(s.directory, s.lifecycle, keyindex.Options{
 		Logger: o.Logger, CacheBytes: o.CacheBytes, MemTableBytes: o.MemTableBytes, MaxOpenFiles: o.MaxOpenFiles / 2,

@@ -96,7 +96,7 @@ func (t *transaction) hasSpaceFor(request *replica.ApplyRequest, item *preparedI
 		return true
 	case item.Tombstone && (current.IsLive() || !request.Background):
 		return request.WriteBack && t.admitAtFloor(current, 0) || !t.awaitsSpace && t.admitTombstone(current)
-	case !item.Tombstone && (item.Key[0] == record.IntentKeySpace || item.precedesRemoval()):
+	case !item.Tombstone && (item.Key[0] == record.IntentKeySpace || item.Key[0] == record.MembershipKeySpace || item.precedesRemoval()):
 		return !t.awaitsSpace && t.admitRemoval(current, t.space.DeleteBytes, true)
 	case hasSameContent(item.Item, current):
 		return t.getRemainingSpace().StaysAboveMinimum(0)

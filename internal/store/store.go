@@ -4,6 +4,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,7 +171,7 @@ func newStore(options Options, isOffline bool) *Store {
 
 // Open opens or creates the store in options.Directory and replays its log.
 func Open(options Options) (*Store, error) {
-	if options.Member < 0 || options.Member >= options.MemberCount || options.MemberCount > record.MaxMembers {
+	if options.Member < 0 || options.Member >= cmp.Or(options.MemberCount, record.MaxMembers) || options.MemberCount > record.MaxMembers {
 		return nil, fmt.Errorf("open store: member %d of %d is invalid; a cluster has 1 to %d members",
 			options.Member, options.MemberCount, record.MaxMembers)
 	}

@@ -20,9 +20,9 @@ func (n *Node) GetHistoryID() replica.HistoryID {
 }
 
 // ResetHistory kills the node's process, and runs store.Store.ResetHistory on its disk.
-func (n *Node) ResetHistory() (id replica.HistoryID) {
+func (n *Node) ResetHistory(absentNames ...string) (id replica.HistoryID) {
 	require.NoError(n.cluster.t, n.runOffline(func(opened *store.Store) (err error) {
-		id, err = opened.ResetHistory()
+		id, err = opened.ResetHistory(n.cluster.names, absentNames)
 		return err
 	}), "reset the history of node %d", n.Member)
 	return id

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"plenum/internal/catalog"
+	"plenum/internal/cluster"
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/wire"
@@ -59,7 +60,8 @@ func (*empty) Code(*wire.Codec) {}
 type State struct {
 	// Header says whether the member counts. In the reply that opens a snapshot, it applies to that snapshot.
 	replica.Header
-	Name                string
+	Name string
+	// MemberCount is that with which the cluster was created. It applies only if Ancestry has no membership.
 	Member, MemberCount int
 	Ancestry            replica.Ancestry
 	// IsImpaired means that the member is catching up, or has lost content.
@@ -77,9 +79,17 @@ func (s *State) Code(c *wire.Codec) {
 	s.Ancestry.Code(c)
 	c.Flags(&s.IsImpaired)
 	wire.Int(c, &s.WallTime)
-	if s.Member < 0 || s.Member >= s.MemberCount || s.MemberCount > record.MaxMembers {
+	if s.Member < 0 || s.Member >= s.MemberCount && s.Ancestry.Membership == nil || s.Member >= record.MaxMembers || s.MemberCount > record.MaxMembers {
 		c.Fail("member %d of %d", s.Member, s.MemberCount)
 	}
+}
+
+// GetConfiguration returns that of the member.
+func (s *State) GetConfiguration() cluster.Configuration {
+	if s.Ancestry.Membership != nil {
+		return s.Ancestry.Membership.Configuration
+	}
+	return cluster.NewConfiguration(s.MemberCount)
 }
 
 type rangeList []record.VersionRange

@@ -157,7 +157,7 @@ func (s *Session) getState(ctx context.Context) (*State, error) {
 		return nil, err
 	}
 	return &State{
-		Header: status.Header, Name: s.Cluster.Names[s.Cluster.Self], Member: s.Cluster.Self, MemberCount: s.Cluster.Size(),
+		Header: status.Header, Name: s.Cluster.GetName(s.Cluster.Self), Member: s.Cluster.Self, MemberCount: len(s.Cluster.Names),
 		Ancestry: status.Ancestry, IsImpaired: status.CatchingUp || status.DamagedCount > 0, WallTime: wallTime.UnixMicro(),
 	}, nil
 }

@@ -56,7 +56,7 @@ func (f *Follower) compareWithCover(ctx context.Context, set *voterSet, dropsAll
 }
 
 func (f *Follower) compareWithSnapshots(ctx context.Context, set *voterSet, dropsAll bool) (err error) {
-	comparisons := make([]*comparison, set.configuration.GetCoverSize())
+	comparisons := make([]*comparison, set.countCover())
 	for index := range comparisons {
 		comparisons[index] = &comparison{Follower: f, voter: set.voters[index], deadline: time.Now().Add(maxComparisonTime)}
 		defer func() { comparisons[index].closeSnapshot(ctx, err == nil) }()
@@ -73,7 +73,7 @@ func (f *Follower) compareWithSnapshots(ctx context.Context, set *voterSet, drop
 	}
 	var replies cluster.Replies
 	for _, c := range comparisons {
-		if c.state.Voting && findConflict(&set.voters[0].state.Ancestry, c.state.Ancestry) == "" {
+		if c.state.CountsIn(set.configuration) && findConflict(&set.voters[0].state.Ancestry, c.state.Ancestry) == "" {
 			replies.AddVoter(c.state.Member, c.state.Incarnation)
 		}
 		replies.Observe(&c.state.Incarnations)

@@ -30,6 +30,7 @@ import (
 	"plenum/internal/backup/target"
 	"plenum/internal/catalog"
 	"plenum/internal/ctxtime"
+	"plenum/internal/replica"
 )
 
 const (
@@ -49,9 +50,11 @@ const (
 
 // Options configure a Follower.
 type Options struct {
-	Nodes  []Node
-	Target target.Store
-	Filter archive.Filter
+	Nodes []Node
+	// DialAddress, unless nil, connects to the members that Nodes lacks.
+	DialAddress func(ctx context.Context, address string) (feed.Transport, error)
+	Target      target.Store
+	Filter      archive.Filter
 	// Retention is how far back any moment stays restorable.
 	Retention time.Duration
 	// Interval separates the starts of two passes.
@@ -80,7 +83,9 @@ type Follower struct {
 	options Options
 	archive *archive.Archive
 	index   *index
-	members []*member
+	// members has Options.Nodes, and then the other addresses in membership.
+	members    []*member
+	membership *replica.Membership
 	// writer is archive.Header.Writer. hasAppended means that the log has a segment with it.
 	writer      uint64
 	hasAppended bool
@@ -248,7 +253,7 @@ func (f *Follower) writeCheckpoint(ctx context.Context, isRequired, recopiesAll 
 	} else if f.options.AcceptedCheckpoint == previous.Checkpoint {
 		known = nil
 	}
-	voters, err := findVoters(ctx, f.members, known)
+	voters, err := f.findCurrentVoters(ctx, known)
 	if errors.Is(err, ErrOtherHistory) {
 		return fmt.Errorf("%w. First restore what the cluster lacks from the checkpoint of %s. Then set accept_history_after = %d to continue; "+
 			"the earlier checkpoints stay restorable until their retention ends", err, archive.FormatTime(previous.Time), previous.Checkpoint)

@@ -34,7 +34,9 @@ var ErrOtherHistory = errors.New("the cluster does not continue the history of t
 type Node struct {
 	// Name is for messages.
 	Name string
-	Dial func(ctx context.Context) (feed.Transport, error)
+	// Address, unless empty, is what Dial connects to.
+	Address string
+	Dial    func(ctx context.Context) (feed.Transport, error)
 }
 
 // member has the idle connections to one Node.
@@ -138,7 +140,9 @@ type voter struct {
 type voterSet struct {
 	voters        []voter
 	configuration cluster.Configuration
-	nextDonor     atomic.Uint32
+	// membership is nil unless the members have changed.
+	membership *replica.Membership
+	nextDonor  atomic.Uint32
 }
 
 func decodeAncestry(encoded []byte) (*replica.Ancestry, error) {
@@ -180,29 +184,27 @@ func pollMembers(ctx context.Context, members []*member) (voters []voter, _ erro
 		case !state.Voting:
 			failures[index] = fmt.Errorf("node %s does not vote", members[index].Name)
 		case !state.IsImpaired:
-			if healthy.Add(state.Member); cluster.NewConfiguration(state.MemberCount).IsCover(healthy) {
+			if healthy.Add(state.Member); state.GetConfiguration().IsCover(healthy) {
 				defer time.AfterFunc(stragglerTimeout, cancel).Stop()
 			}
 		}
 	}
-	var found cluster.Set
 	for index, state := range states {
-		if failures[index] == nil && !found.Contains(state.Member) {
-			found.Add(state.Member)
+		if failures[index] == nil {
 			voters = append(voters, voter{members[index], state})
 		}
 	}
 	return voters, errors.Join(failures...)
 }
 
-// findVoters returns at least a cover of voters that continue known, which may be nil.
+// findVoters returns at least a cover of voters that continue known, which may be nil. If it finds too few, it returns those with the error.
 func findVoters(ctx context.Context, members []*member, known *replica.Ancestry) (*voterSet, error) {
 	voters, failure := pollMembers(ctx, members)
 	if len(voters) == 0 {
 		return nil, fmt.Errorf("no node serves the follower: %w", failure)
 	}
 	slices.SortStableFunc(voters, func(a, b voter) int { return compareFlags(a.state.IsImpaired, b.state.IsImpaired) })
-	set := &voterSet{configuration: cluster.NewConfiguration(voters[0].state.MemberCount)}
+	set := &voterSet{configuration: voters[0].state.GetConfiguration()}
 	known = cmp.Or(known, &voters[0].state.Ancestry)
 	var conflict recovery.Conflict
 	for _, v := range voters {
@@ -210,17 +212,68 @@ func findVoters(ctx context.Context, members []*member, known *replica.Ancestry)
 			conflict = found
 		} else {
 			set.voters = append(set.voters, v)
+			if len(set.voters) == 1 || v.state.Standing.Number > set.configuration.Number {
+				set.configuration, set.membership = v.state.GetConfiguration(), v.state.Ancestry.Membership
+			}
 		}
 	}
+	var counted cluster.Set
+	set.voters = slices.DeleteFunc(set.voters, func(v voter) bool {
+		if !(set.configuration.GetVoters() &^ counted).Contains(v.state.Member) || !v.state.CountsIn(set.configuration) {
+			return true
+		}
+		counted.Add(v.state.Member)
+		return false
+	})
 	switch coverSize := set.configuration.GetCoverSize(); {
-	case len(set.voters) >= coverSize:
+	case set.configuration.IsCover(counted):
 		return set, nil
 	case conflict != "":
 		return nil, fmt.Errorf("%w (%s): it is another cluster, or it was restored or has lost data", ErrOtherHistory, conflict)
 	default:
-		return nil, fmt.Errorf("a pass needs %d voting nodes, and the follower reaches %d: %w",
-			coverSize, len(voters), cmp.Or(failure, errors.New("its configuration lists too few")))
+		return set, fmt.Errorf("a pass needs %d voting nodes, and the follower reaches %d: %w",
+			coverSize, len(set.voters), cmp.Or(failure, errors.New("its configuration lists too few")))
 	}
+}
+
+// findCurrentVoters is findVoters for the nodes of f, and for those that the cluster has gained since its configuration was written.
+func (f *Follower) findCurrentVoters(ctx context.Context, known *replica.Ancestry) (*voterSet, error) {
+	if known != nil && f.membership == nil {
+		f.followMembership(known.Membership)
+	}
+	for {
+		set, err := findVoters(ctx, f.members, known)
+		if set == nil || !f.followMembership(set.membership) || err == nil {
+			return set, err
+		}
+	}
+}
+
+// followMembership replaces the nodes that f has learned by those of membership, which may be nil. It reports whether that is new.
+func (f *Follower) followMembership(membership *replica.Membership) bool {
+	if membership.GetNumber() <= f.membership.GetNumber() || f.options.DialAddress == nil {
+		return false
+	}
+	f.membership = membership
+	for _, learned := range f.members[len(f.options.Nodes):] {
+		learned.closeIdleClients()
+	}
+	f.members = f.members[:len(f.options.Nodes):len(f.options.Nodes)]
+	for _, slot := range membership.Slots {
+		if slot.Address != "" && !slices.ContainsFunc(f.options.Nodes, func(node Node) bool { return node.Address == slot.Address }) {
+			dial := func(ctx context.Context) (feed.Transport, error) { return f.options.DialAddress(ctx, slot.Address) }
+			f.members = append(f.members, &member{Node: Node{Name: slot.Name, Address: slot.Address, Dial: dial}})
+		}
+	}
+	return true
+}
+
+// countCover returns the length of the shortest prefix of the voters that is a cover.
+func (s *voterSet) countCover() (count int) {
+	for members := cluster.Set(0); !s.configuration.IsCover(members); count++ {
+		members.Add(s.voters[count].state.Member)
+	}
+	return count
 }
 
 func compareFlags(a, b bool) int {
@@ -260,18 +313,18 @@ func (s *voterSet) callAny(ctx context.Context, use func(feed.Client) error) err
 	}
 	first := int(s.nextDonor.Add(1)) % max(len(healthy), 1)
 	var failure, goneError error
-	goneCount := 0
+	var gone cluster.Set
 	for _, v := range slices.Concat(healthy[first:], healthy[:first], others) {
 		switch err := v.call(ctx, use); {
 		case err == nil || ctx.Err() != nil || errors.Is(err, feed.ErrRevoked):
 			return err
 		case errors.Is(err, feed.ErrGone):
-			goneError, goneCount = err, goneCount+1
+			goneError, gone = err, gone|cluster.NewSet(v.state.Member)
 		default:
 			failure = cmp.Or(failure, err)
 		}
 	}
-	if failure == nil || goneCount >= s.configuration.GetCoverSize() {
+	if failure == nil || s.configuration.IsCover(gone) {
 		return goneError
 	}
 	return failure

@@ -38,8 +38,8 @@ type Options struct {
 	SegmentBytes int64
 	// Readers has the open segments, by their numbers.
 	Readers *filecache.Cache
-	// IsOnlyCopy means that no peer can replace lost commits, so a start fails on a read error.
-	IsOnlyCopy bool
+	// IsOnlyCopy reports that no peer can replace lost commits, so a start fails on a read error.
+	IsOnlyCopy func() bool
 }
 
 // Log is the segments of one store. One goroutine at a time may call Replay, BeginFrame,

@@ -16,7 +16,7 @@ func (l *Log) noteReadError(segment uint64, end int64, err error) error {
 	if position := (Position{Segment: segment, Offset: end}); l.findUnreadableEnd(position) == "" {
 		l.unreadableEnd.Store(&position)
 	}
-	if !l.options.IsOnlyCopy {
+	if !l.options.IsOnlyCopy() {
 		return nil
 	}
 	return l.lifecycle.Fail(fmt.Errorf("%s is unreadable and may have acknowledged writes; repair the disk, or accept "+

@@ -33,9 +33,10 @@ func (m *MemberState) codeOptionalFields(c *wire.Codec, legacy *replica.LegacyGo
 	hasDataLoss, hasLegacyForks := legacy.DataLoss != replica.LegacyDataLoss{}, legacy.Forks != replica.LegacyForks{}
 	hasLossTimes, hasProgress, hasVoterMark := legacy.VoterLossTimes != record.Incarnations{}, m.Gossip.History.ID.IsZero(), false
 	hasClusterVersion, isMigrated, hasHistory := m.Gossip.ClusterVersion != 0, !m.NeedsMigration, m.Gossip.History != replica.History{}
-	hasUpgradeIDs := legacy.UpgradeIDs != [record.MaxMembers]uint64{}
+	hasUpgradeIDs, hasMembership := legacy.UpgradeIDs != [record.MaxMembers]uint64{}, m.Gossip.Membership != nil
 	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasLegacyForks, &hasLossTimes,
-		&hasProgress, &hasVoterMark, &hasClusterVersion, &isMigrated, &hasHistory, &hasUpgradeIDs, &m.Joining, &m.HasNewForks, &m.IsCheckpointOpen)
+		&hasProgress, &hasVoterMark, &hasClusterVersion, &isMigrated, &hasHistory, &hasUpgradeIDs, &m.Joining, &m.HasNewForks, &m.IsCheckpointOpen,
+		&hasMembership)
 	if hasProposalBound {
 		wire.Int(c, &m.ProposalBound)
 	}
@@ -69,6 +70,10 @@ func (m *MemberState) codeOptionalFields(c *wire.Codec, legacy *replica.LegacyGo
 	}
 	if hasUpgradeIDs {
 		legacy.CodeUpgradeIDs(c)
+	}
+	if hasMembership {
+		replica.CodeMembership(c, &m.Gossip.Membership)
+		wire.Int(c, &m.Transferred)
 	}
 	if c.IsDecoding() {
 		m.NeedsMigration = !isMigrated

@@ -72,7 +72,7 @@ func (m *member) getStanding() cluster.Standing {
 func (m *member) clearProgress() { m.donors, m.donorClock = [maxMembers]int{}, 0 }
 
 // apply stores r, and reports whether that is a vote.
-func (m *member) apply(r record, o origin, isCommitted bool) (isVote bool) {
+func (m *member) apply(r record, o origin) (isVote bool) {
 	if m.isFenced(o) {
 		return false
 	}
@@ -80,7 +80,7 @@ func (m *member) apply(r record, o origin, isCommitted bool) (isVote bool) {
 		return true
 	}
 	m.clock = max(m.clock, r.version)
-	isVote = isCommitted || r.isConfirmed || m.isVoting && r.version >= m.promised || m.version == r.version && !m.isTentative
+	isVote = r.isConfirmed || m.isVoting && r.version >= m.promised || m.version == r.version && !m.isTentative
 	if m.version < r.version {
 		m.record = record{version: r.version, value: r.value, isTentative: !isVote}
 	} else if m.version == r.version && isVote {
@@ -175,7 +175,7 @@ func (y *system) recoverFrom(m, donor *member) {
 		y.dropRecord(m)
 		return
 	}
-	m.apply(donor.record, donor.getOrigin(), false)
+	m.apply(donor.record, donor.getOrigin())
 	m.donors[donor.index], m.donorClock = donor.incarnation, max(m.donorClock, donor.clock)
 	if !c.IsCover(m.selectDonors()) {
 		return
@@ -218,7 +218,7 @@ func (y *system) transferFrom(m, donor *member) {
 		return
 	}
 	if y.mutation != skipTransferOfRecords {
-		m.apply(donor.record, donor.getOrigin(), false)
+		m.apply(donor.record, donor.getOrigin())
 	}
 	m.donors[donor.index], m.donorClock = donor.incarnation, max(m.donorClock, donor.clock)
 	if !c.OldVoters.HasMajority(m.selectDonors()) {

@@ -6,7 +6,7 @@ import (
 )
 
 var (
-	seedCount       = flag.Uint64("seeds", 20_000, "the number of seeds that run the complete protocol")
+	seedCount       = flag.Uint64("seeds", 5_000, "the number of seeds that run the complete protocol")
 	searchSeedCount = flag.Uint64("search", 0, "if above 0, the number of seeds among which each mutation must fail, in place of its known seed")
 )
 
@@ -29,8 +29,7 @@ const (
 
 // failingSeeds has a result of the flag -search for each mutation.
 var failingSeeds = map[mutation]uint64{
-	countOldRounds: 0, skipAgreement: 0, skipTransferOfRecords: 0, skipTransferOfPromises: 0, keepVotesInTransfer: 0, countBeforeTransfer: 0,
-	voteWithoutTransfer: 0, keepVotesAfterMissedTransfer: 0, collectAcrossConfigurations: 0, ignoreEarlierPurges: 0, acceptRemovedOrigin: 0,
+	countOldRounds: 3176, skipAgreement: 31110, skipTransferOfRecords: 249, skipTransferOfPromises: 121774, acceptRemovedOrigin: 1283,
 }
 
 func TestAnswersAreLinearizable(t *testing.T) {

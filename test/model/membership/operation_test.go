@@ -109,7 +109,7 @@ func (t *task) query(ballot int) (winner record, isCommitted, isComplete bool) {
 func (t *task) commit(r record) bool {
 	c := t.coordinator.configuration
 	t.messages = append(t.messages, message{r, t.origin, c.Members})
-	_, _, isComplete := t.runRound(c, func(m *member) bool { return m.apply(r, t.origin, false) }, c.IsMajority)
+	_, _, isComplete := t.runRound(c, func(m *member) bool { return m.apply(r, t.origin) }, c.IsMajority)
 	return isComplete
 }
 
@@ -145,7 +145,7 @@ func (t *task) runCollection() {
 	isCurrent := func(m *member) bool {
 		return m.isVoting && (m.configuration.Number == c.Number || t.mutation == collectAcrossConfigurations)
 	}
-	votes, _, isComplete := t.runRound(c, func(m *member) bool { return m.apply(tombstone, t.origin, false) && isCurrent(m) }, isAll)
+	votes, _, isComplete := t.runRound(c, func(m *member) bool { return m.apply(tombstone, t.origin) && isCurrent(m) }, isAll)
 	var epochs [maxMembers]int
 	if isComplete {
 		_, _, isComplete = t.runRound(c, func(m *member) bool {

@@ -164,7 +164,7 @@ func (y *system) advanceTask(index int) {
 func (y *system) deliverMessage() {
 	if len(y.messages) > 0 {
 		if next, m := y.messages[y.random.IntN(len(y.messages))], y.drawMember(); next.recipients.Contains(m.index) {
-			m.apply(next.record, next.origin, false)
+			m.apply(next.record, next.origin)
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (y *system) pullRecord() {
 	if m, donor := y.drawMember(), y.drawMember(); m.isVoting && y.isConnected(m, donor) && donor.isVoting && donor.version != 0 &&
 		m.configuration.Members.Contains(donor.index) && donor.configuration.Members.Contains(m.index) {
 		y.messages = append(y.messages, message{donor.record, donor.getOrigin(), cluster.NewSet(m.index)})
-		m.apply(donor.record, donor.getOrigin(), false)
+		m.apply(donor.record, donor.getOrigin())
 	}
 }
 
