@@ -20,7 +20,10 @@ type simulatedLink struct {
 
 	mutex    sync.Mutex
 	idleTime time.Time
-	// These describe the reads that have ended.
+	ended    readTotals
+}
+
+type readTotals struct {
 	servedCount, refusedCount int
 	maxDuration               time.Duration
 }
@@ -40,16 +43,15 @@ func (l *simulatedLink) sendRead() {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.maxDuration = max(l.maxDuration, time.Since(start)); err == nil {
-		l.servedCount++
+	if l.ended.maxDuration = max(l.ended.maxDuration, time.Since(start)); err == nil {
+		l.ended.servedCount++
 	} else {
-		l.refusedCount++
+		l.ended.refusedCount++
 	}
 }
 
-// offerReads resets the counters, and then starts rate reads a second for duration.
-func (l *simulatedLink) offerReads(rate int64, duration time.Duration) {
-	l.servedCount, l.refusedCount, l.maxDuration = 0, 0, 0
+// offerReads starts rate reads a second for duration, and returns the totals of those that have ended meanwhile.
+func (l *simulatedLink) offerReads(rate int64, duration time.Duration) (ended readTotals) {
 	for range countTicks(duration) {
 		for range rate / countTicks(time.Second) {
 			l.reads.Go(l.sendRead)
@@ -59,6 +61,10 @@ func (l *simulatedLink) offerReads(rate int64, duration time.Duration) {
 		l.window.advance(l.tick)
 		synctest.Wait()
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ended, l.ended = l.ended, readTotals{}
+	return ended
 }
 
 func simulateLink(t *testing.T, run func(*testing.T, *simulatedLink)) {
@@ -72,10 +78,10 @@ func simulateLink(t *testing.T, run func(*testing.T, *simulatedLink)) {
 func TestLastingOverloadIsRefusedInTimeAndKeepsTheLinkBusy(t *testing.T) {
 	simulateLink(t, func(t *testing.T, l *simulatedLink) {
 		l.offerReads(2*linkRate, 25*time.Second)
-		l.offerReads(2*linkRate, 10*time.Second)
-		require.Less(t, l.maxDuration, 2*time.Second)
-		require.InEpsilon(t, 10*linkRate, l.servedCount, 0.02)
-		require.InEpsilon(t, 10*linkRate, l.refusedCount, 0.02)
+		ended := l.offerReads(2*linkRate, 10*time.Second)
+		require.Less(t, ended.maxDuration, 2*time.Second)
+		require.InEpsilon(t, 10*linkRate, ended.servedCount, 0.02)
+		require.InEpsilon(t, 10*linkRate, ended.refusedCount, 0.02)
 
 		l.offerReads(linkRate/2, 8*time.Second)
 		require.False(t, l.window.isOverloaded.Load())
@@ -85,9 +91,9 @@ func TestLastingOverloadIsRefusedInTimeAndKeepsTheLinkBusy(t *testing.T) {
 func TestBurstIsNotRefused(t *testing.T) {
 	simulateLink(t, func(t *testing.T, l *simulatedLink) {
 		l.offerReads(400*linkRate, tickInterval)
-		l.offerReads(linkRate/5, 10*time.Second)
-		require.Greater(t, l.maxDuration, 3*time.Second)
-		require.Zero(t, l.refusedCount)
+		ended := l.offerReads(linkRate/5, 10*time.Second)
+		require.Greater(t, ended.maxDuration, 3*time.Second)
+		require.Zero(t, ended.refusedCount)
 	})
 }
 
