@@ -29,7 +29,7 @@ func (c *Coordinator) lookUpKeys(keys []string, values []Value) error {
 	var misses []int
 	for index, key := range keys {
 		values[index] = Value{}
-		if !local.LookupCached(key, &values[index].LocalEntry) {
+		if len(keys) > replica.MaxPointLookups || !local.LookupCached(key, &values[index].LocalEntry) {
 			misses = append(misses, index)
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"plenum/internal/wire"
 )
 
+// MaxPointLookups is the most keys that are looked up one by one. More are usually neighbors, which share the blocks of a scan.
+const MaxPointLookups = 64
+
 // Location tells the store that returned it where a body is. It is opaque to
 // other packages and is never sent to a peer.
 type Location struct {
@@ -70,7 +73,7 @@ type LocalReader interface {
 
 	// LookupAll visits the state of each of keys, in any order. Each visit overwrites *entry.
 	LookupAll(keys []string, visit func(index int, entry *LocalEntry)) error
-	// LookupCached sets *entry to the state of key if that is in memory, and otherwise returns false.
+	// LookupCached sets *entry to the state of key if that is in memory or in the page cache, and otherwise returns false.
 	LookupCached(key string, entry *LocalEntry) bool
 	// LookupVersion sets *entry to that of one version, or returns ErrGone. It
 	// may find a version that has been overwritten.

@@ -8,9 +8,9 @@ import (
 	"plenum/internal/store/tilecache"
 )
 
-// LookupCached implements replica.LocalReader. It needs no reference, since it does not use Pebble.
+// LookupCached implements replica.LocalReader. It needs no reference, since it does not use the Pebble database.
 func (s *Store) LookupCached(key string, result *replica.LocalEntry) bool {
-	return s.Err() == nil && s.index.LookUpCached(key, (*schema.Entry)(result))
+	return s.Err() == nil && s.index.LookUpInMemory(key, (*schema.Entry)(result))
 }
 
 // ReadCachedBody implements replica.LocalReader. It leaves every failure for ReadEntryBody to diagnose.

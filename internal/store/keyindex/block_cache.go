@@ -8,7 +8,7 @@ import "github.com/cockroachdb/pebble/v2"
 const (
 	blockBytes = 8 << 10
 	// The index blocks and the filters above the last level take under 1/tableBytesPerCachedByte of the tables.
-	tableBytesPerCachedByte = 64
+	tableBytesPerCachedByte = 256
 	minBlockCacheBytes      = 32 << 20
 	// Pebble charges its memtables to the cache, and can have maxMemTableCount of them.
 	maxMemTableCount = 3

@@ -20,6 +20,7 @@ import (
 	"plenum/internal/store/datadir"
 	"plenum/internal/store/filesystem"
 	"plenum/internal/store/lifecycle"
+	"plenum/internal/store/tablelookup"
 )
 
 // The entries of a data directory that belong to the index.
@@ -115,6 +116,8 @@ type Index struct {
 	// pebbleOptions are those of db.
 	pebbleOptions *pebble.Options
 	blockCache    blockCache
+	// tables answers the lookups of keys without an unflushed change.
+	tables *tablelookup.Finder
 
 	listingDeletions, backgroundDeletions deletionRanges
 	compactionCount, skippedKeyCount      atomic.Uint64
@@ -199,6 +202,7 @@ func (x *Index) FinishRebuild() error {
 // recordProgress during the build of the slot table, for which AdvanceSlotFile waits.
 func (x *Index) Start(recordProgress func()) {
 	x.startSlotBuild(recordProgress)
+	x.goroutines.Go(func() { x.tables.Run(x.lifecycle.Context(), x.db) })
 	x.goroutines.Go(x.runLostKeyBuilds)
 	x.goroutines.Go(func() { x.runCompactions(&x.listingDeletions, maxListingPause) })
 	x.goroutines.Go(func() { x.runCompactions(&x.backgroundDeletions, maxBackgroundPause) })
@@ -213,6 +217,7 @@ func (x *Index) Close() (err error) {
 		err = x.overlay.Close()
 	}
 	if x.db != nil {
+		x.tables.Close()
 		// Closing a stopped index reports its refused writes, which lose nothing.
 		if closeError := x.db.Close(); closeError != nil {
 			x.options.Logger.Debug("index closed with an error", "error", closeError)
@@ -228,7 +233,9 @@ func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 		x.flushingBytes.Add(x.unflushedIndexBytes)
 		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0
 		x.resizeBlockCache()
-		x.flushed, err = x.db.AsyncFlush()
+		if x.flushed, err = x.db.AsyncFlush(); err == nil {
+			x.tables.BeginFlush(x.flushed)
+		}
 	}
 	return x.flushed, err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"plenum/internal/store/filesystem"
+	"plenum/internal/store/tablelookup"
 )
 
 const (
@@ -32,12 +33,12 @@ const (
 func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Options {
 	memTableBytes := x.options.MemTableBytes
 	options := &pebble.Options{
-		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, Logger: pebbleLogger{x},
+		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, LoggerAndTracer: pebbleLogger{x},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		ReadOnly:           x.directory.IsReadOnly(),
 		DisableWAL:         true,
 		Cache:              x.blockCache.Cache,
-		MaxOpenFiles:       x.options.MaxOpenFiles,
+		MaxOpenFiles:       x.options.MaxOpenFiles / 2,
 		LoadBlockSema:      fifo.NewSemaphore(maxBlockReads),
 		// The committer flushes before a memtable is full, and applies its own
 		// backpressure: a write stall in Pebble cannot be interrupted.
@@ -104,7 +105,9 @@ func (x *Index) makeListener() *pebble.EventListener {
 				x.spare.revoke(info.Err)
 			}
 			compaction.EndStep(info.Err)
+			x.tables.RequestRefresh()
 		},
+		TableDeleted: func(info pebble.TableDeleteInfo) { x.tables.ForgetTable(uint64(info.FileNum)) },
 		TableCreated: func(info pebble.TableCreateInfo) {
 			if info.Reason == "compacting" {
 				compaction.RecordProgress()
@@ -175,6 +178,11 @@ func (x *Index) openPebble() (err error) {
 	defer x.blockCache.Unref() // An open database has a reference of its own.
 	x.pebbleOptions = x.makePebbleOptions(scheduler)
 	x.pebbleOptions.EnsureDefaults()
+	x.tables = tablelookup.New(tablelookup.Options{
+		Pebble: x.pebbleOptions, FS: x.directory.FS, Directory: x.directory.GetPath(DirectoryName),
+		Keys:         pebble.KeyRange{Start: []byte{recordSpace}, End: []byte{recordSpace + 1}},
+		MaxOpenFiles: x.options.MaxOpenFiles / 2, MaxBytes: x.options.CacheBytes / 2,
+	})
 	if x.db, err = pebble.Open(x.directory.GetPath(DirectoryName), x.pebbleOptions); err != nil {
 		// Pebble does not mark all corruption as such, so every error but that of
 		// a system call counts.
@@ -231,6 +239,10 @@ func (x *Index) handleReadError(err error) error {
 type pebbleLogger struct{ index *Index }
 
 func (pebbleLogger) Infof(string, ...any) {}
+
+func (pebbleLogger) Eventf(context.Context, string, ...any) {}
+
+func (pebbleLogger) IsTracingEnabled(context.Context) bool { return false }
 
 func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	if l.index.lifecycle.Err() == nil {

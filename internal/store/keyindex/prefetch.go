@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/recycle"
+	"plenum/internal/replica"
 	"plenum/internal/store/schema"
 )
 
@@ -60,7 +61,7 @@ func (x *Index) LookUpAll(keys []string, visit func(index int, e *schema.Entry))
 		if index%recycle.PrefetchStride == 0 {
 			x.slots.prefetchKeys(keys[index:])
 		}
-		if x.LookUpCached(key, &e) {
+		if x.lookUpCached(key, &e) || len(keys) <= replica.MaxPointLookups && x.lookUpInTables(key, true, &e) {
 			visit(index, &e)
 		} else {
 			misses = append(slices.Grow(misses, len(keys)-index), index)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/record"
 	"plenum/internal/store/bodies"
@@ -179,8 +180,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 		u.set([]byte{stateSpace}, f.State)
 	}
 	x.unflushedLogBytes += f.End - f.Offset
-	x.slots.beginChanges()
-	x.gaps.beginChanges(f.Changes)
+	x.beginChanges(f.Changes)
 	if err := x.writeBatch(u.batch, &u.Overview); err != nil {
 		return err
 	}
@@ -190,6 +190,17 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.gaps.finishChanges()
 	x.noteNewTombstones(u.lowestTombstone)
 	return nil
+}
+
+// beginChanges must directly precede the index write that makes changes visible.
+func (x *Index) beginChanges(changes []schema.Change) {
+	for index := range changes {
+		if !changes[index].IsCopy {
+			x.tables.MarkChanged(xxh3.HashString(changes[index].Next.Key))
+		}
+	}
+	x.slots.beginChanges()
+	x.gaps.beginChanges(changes)
 }
 
 func (x *Index) noteNewTombstones(lowest record.Version) {

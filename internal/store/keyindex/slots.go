@@ -1,19 +1,13 @@
 package keyindex
 
 import (
-	"fmt"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
-	"plenum/internal/record"
 	"plenum/internal/recycle"
-	"plenum/internal/replica"
 	"plenum/internal/store/schema"
 )
-
-// maxCachedRecordSize keeps long part lists out of the cache.
-const maxCachedRecordSize = 2 << 10
 
 // slotTable answers most version queries without an index lookup.
 //
@@ -134,8 +128,8 @@ func (x *Index) MatchesSlot(key string, slotDigest uint64) bool {
 	return !x.mayBeLost(keyHash) && stripe.sequence.Load()&1 == 0 && toSlotDigest(sum.Load()) == slotDigest
 }
 
-// LookUpCached is LookUp if the key is in the cache or its slot is empty, and otherwise returns false.
-func (x *Index) LookUpCached(key string, e *schema.Entry) bool {
+// lookUpCached is LookUp if the key is in the cache or its slot is empty, and otherwise returns false.
+func (x *Index) lookUpCached(key string, e *schema.Entry) bool {
 	t := &x.slots
 	if !t.built.Load() {
 		return false
@@ -181,39 +175,4 @@ func (r slotReading) finish(e *schema.Entry) bool {
 	}
 	e.SlotDigest = r.digest
 	return true
-}
-
-// LookUp is GetEntry through the cache. It sets e.SlotDigest if it can.
-func (x *Index) LookUp(key string, e *schema.Entry) error {
-	if x.LookUpCached(key, e) {
-		return nil
-	}
-	reading, acceptCount := x.slots.beginRead(xxh3.HashString(key)), x.options.Bodies.GetAcceptCount()
-	if err := x.GetEntry(key, e); err != nil {
-		return err
-	}
-	if x.options.Bodies.GetAcceptCount() != acceptCount {
-		return x.LookUp(key, e)
-	}
-	if reading.finish(e) && e.GetRecordSize() <= maxCachedRecordSize {
-		reading.stripe.insertEntry(reading.sequence, reading.tag, packEntry(e))
-	}
-	return nil
-}
-
-// LookUpVersion sets *e to the entry of write, or returns ErrGone. While a busy
-// key is being overwritten, a majority may still vote for its previous version,
-// whose body remains in its segment.
-func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
-	if err := x.LookUp(write.Key, e); err != nil || e.Version == write.Version && !e.Version.IsZero() {
-		return err
-	}
-	if x.slots.built.Load() {
-		_, stripe, _ := x.slots.locate(xxh3.HashString(write.Key))
-		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
-			*e = *old
-			return nil
-		}
-	}
-	return fmt.Errorf("key %q has version %s, not %s: %w", e.Key, e.Version, write.Version, replica.ErrGone)
 }
