@@ -1,7 +1,6 @@
 package keyindex
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -19,8 +18,11 @@ const maxCachedRecordSize = 2 << 10
 func (x *Index) LookUp(key string, e *schema.Entry) error {
 	for !x.lookUpCached(key, e) && !x.lookUpInTables(key, true, e) {
 		reading, acceptCount := x.slots.beginRead(xxh3.HashString(key)), x.options.Bodies.GetAcceptCount()
-		if err := x.GetEntry(key, e); err != nil || x.finishLookup(reading, acceptCount, e) {
+		if err := x.GetEntry(key, e); err != nil {
 			return err
+		}
+		if x.finishLookup(reading, acceptCount, e, nil) {
+			break
 		}
 	}
 	return nil
@@ -35,26 +37,32 @@ func (x *Index) LookUpInMemory(key string, e *schema.Entry) bool {
 func (x *Index) lookUpInTables(key string, mayWait bool, e *schema.Entry) bool {
 	keyHash := xxh3.HashString(key)
 	reading, acceptCount := x.slots.beginRead(keyHash), x.options.Bodies.GetAcceptCount()
-	var value []byte
-	if !x.tables.Find(appendRecordKey(make([]byte, 0, 256), recordSpace, key), keyHash, mayWait, func(found []byte) { value = bytes.Clone(found) }) {
+	var packed *packedEntry
+	indexKey := appendRecordKey(make([]byte, 0, 256), recordSpace, key)
+	if !x.tables.Find(indexKey, keyHash, mayWait, func(value []byte) { packed = newPackedEntry(key, value) }) {
 		return false
+	} else if packed == nil {
+		packed = newPackedEntry(key, nil)
 	}
-	*e = schema.Entry{}
-	if e.Key = key; value != nil && (wire.Decode(value, e) != nil || isAbridged(e) || isLarge(e.Blobs)) {
+	if packed.decode(e) != nil || isAbridged(e) || isLarge(e.Blobs) {
 		return false
 	}
 	x.UpdateLoss(e)
-	return x.finishLookup(reading, acceptCount, e)
+	return x.finishLookup(reading, acceptCount, e, packed)
 }
 
 // finishLookup sets e.SlotDigest and caches e, if it can. It returns false if the lookup must be repeated, because
-// a loss of bodies has been accepted since acceptCount.
-func (x *Index) finishLookup(reading slotReading, acceptCount uint64, e *schema.Entry) bool {
+// a loss of bodies has been accepted since acceptCount. packed, unless nil, is the encoding of e.
+func (x *Index) finishLookup(reading slotReading, acceptCount uint64, e *schema.Entry, packed *packedEntry) bool {
 	if x.options.Bodies.GetAcceptCount() != acceptCount {
 		return false
 	}
 	if reading.finish(e) && e.GetRecordSize() <= maxCachedRecordSize {
-		reading.stripe.insertEntry(reading.sequence, reading.tag, packEntry(e))
+		if packed == nil {
+			packed = newPackedEntry(e.Key, wire.Append(nil, e))
+		}
+		packed.slotDigest = e.SlotDigest
+		reading.stripe.insertEntry(reading.sequence, reading.tag, packed)
 	}
 	return true
 }
@@ -68,7 +76,8 @@ func (x *Index) LookUpVersion(write record.KeyVersion, e *schema.Entry) error {
 	}
 	if x.slots.built.Load() {
 		_, stripe, _ := x.slots.locate(xxh3.HashString(write.Key))
-		if old := stripe.replaced.Load(); old != nil && old.IsLive() && old.KeyVersion() == write {
+		old := new(schema.Entry)
+		if packed := stripe.replaced.Load(); packed != nil && packed.decode(old) == nil && old.IsLive() && old.KeyVersion() == write {
 			*e = *old
 			return nil
 		}

@@ -4,41 +4,42 @@ import (
 	"unsafe"
 
 	"plenum/internal/store/schema"
+	"plenum/internal/wire"
 )
 
-// packedEntry has an entry and the bytes that it refers to. Each object costs a garbage collection
-// several cache misses, so one in place of three matters for the entry cache (journal/garbage-collection.md).
-type packedEntry[Bytes any] struct {
-	entry schema.Entry
-	bytes Bytes
+// packedEntry is the start of an allocation, in which a key and its encoded entry follow. That has no pointers, so a garbage
+// collection does not read it. With decoded entries, the cache was half of a collection's work (journal/garbage-collection.md).
+type packedEntry struct {
+	slotDigest         uint64
+	keySize, valueSize uint32
 }
 
-// packEntry returns a copy of e for the cache.
-func packEntry(e *schema.Entry) *schema.Entry {
-	switch size := len(e.Key) + len(e.Metadata) + len(e.Location.Inline); {
-	case size <= 96:
-		return packEntryInto[[96]byte](e)
-	case size <= 160:
-		return packEntryInto[[160]byte](e)
-	case size <= 256:
-		return packEntryInto[[256]byte](e)
-	default:
-		return new(*e)
-	}
+const packedHeaderSize = int(unsafe.Sizeof(packedEntry{}))
+
+// newPackedEntry copies key and value, which is empty if the key has no entry.
+func newPackedEntry(key string, value []byte) *packedEntry {
+	words := make([]uint64, (packedHeaderSize+len(key)+len(value)+7)/8)
+	p := (*packedEntry)(unsafe.Pointer(&words[0]))
+	p.keySize, p.valueSize = uint32(len(key)), uint32(len(value))
+	data := p.getData()
+	copy(data[copy(data, key):], value)
+	return p
 }
 
-func packEntryInto[Bytes any](e *schema.Entry) *schema.Entry {
-	packed := &packedEntry[Bytes]{entry: *e}
-	free := unsafe.Slice((*byte)(unsafe.Pointer(&packed.bytes)), unsafe.Sizeof(packed.bytes))
-	move := func(data []byte) (moved []byte) {
-		if len(data) == 0 {
-			return nil
-		}
-		moved, free = free[:len(data):len(data)], free[copy(free, data):]
-		return moved
+// getData returns the key and the value.
+func (p *packedEntry) getData() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(p)), packedHeaderSize+int(p.keySize+p.valueSize))[packedHeaderSize:]
+}
+
+func (p *packedEntry) getKey() string {
+	return unsafe.String(unsafe.SliceData(p.getData()), p.keySize)
+}
+
+// decode sets *e to an entry that aliases p.
+func (p *packedEntry) decode(e *schema.Entry) error {
+	*e = schema.Entry{SlotDigest: p.slotDigest}
+	if e.Key = p.getKey(); p.valueSize == 0 {
+		return nil
 	}
-	key := move([]byte(e.Key))
-	packed.entry.Key = unsafe.String(unsafe.SliceData(key), len(key))
-	packed.entry.Metadata, packed.entry.Location.Inline = move(e.Metadata), move(e.Location.Inline)
-	return &packed.entry
+	return wire.Decode(p.getData()[p.keySize:], e)
 }

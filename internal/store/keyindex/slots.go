@@ -136,8 +136,7 @@ func (x *Index) lookUpCached(key string, e *schema.Entry) bool {
 	}
 	sum, stripe, tag := t.locate(xxh3.HashString(key))
 	sequence, acceptCount := stripe.sequence.Load(), x.options.Bodies.GetAcceptCount()
-	if cached := stripe.findEntry(tag, key); cached != nil {
-		*e = *cached
+	if cached := stripe.findEntry(tag, key); cached != nil && cached.decode(e) == nil {
 		x.UpdateLoss(e)
 		if e.Location.IsLost {
 			e.SlotDigest = 0

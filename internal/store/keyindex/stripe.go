@@ -3,8 +3,6 @@ package keyindex
 import (
 	"sync"
 	"sync/atomic"
-
-	"plenum/internal/store/schema"
 )
 
 const (
@@ -14,7 +12,7 @@ const (
 )
 
 // stripe fills one cache line. It has the sequence lock of slotsPerStripe slots, and the latest lookups of their keys.
-// A cached entry and its SlotDigest are current, because a change first evicts the entries of its slot.
+// A cached entry and its slotDigest are current, because a change first evicts the entries of its slot.
 type stripe struct {
 	sequence atomic.Uint64
 	// mutex keeps an insertion from passing its check of sequence before an eviction, and finishing after it.
@@ -22,9 +20,9 @@ type stripe struct {
 	mutex sync.Mutex
 	// tags has the cacheTag of each way, or zero if the way is empty.
 	tags atomic.Uint64
-	ways [cacheWayCount]atomic.Pointer[schema.Entry]
+	ways [cacheWayCount]atomic.Pointer[packedEntry]
 	// replaced is the last cached entry whose key was overwritten.
-	replaced atomic.Pointer[schema.Entry]
+	replaced atomic.Pointer[packedEntry]
 }
 
 // cacheTag has the index of a key's slot within its stripe, and above that further bits of its hash. It is never zero.
@@ -37,11 +35,11 @@ func makeCacheTag(slot, keyHash uint64) cacheTag {
 func getWayTag(tags uint64, way int) cacheTag { return cacheTag(tags >> (16 * way)) }
 
 // findEntry returns the cached entry of key, or nil.
-func (s *stripe) findEntry(tag cacheTag, key string) *schema.Entry {
+func (s *stripe) findEntry(tag cacheTag, key string) *packedEntry {
 	tags := s.tags.Load()
 	for way := range cacheWayCount {
 		if getWayTag(tags, way) == tag {
-			if e := s.ways[way].Load(); e != nil && e.Key == key {
+			if e := s.ways[way].Load(); e != nil && e.getKey() == key {
 				return e
 			}
 		}
@@ -50,16 +48,16 @@ func (s *stripe) findEntry(tag cacheTag, key string) *schema.Entry {
 }
 
 // setWay needs the mutex.
-func (s *stripe) setWay(way int, tag cacheTag, e *schema.Entry) {
+func (s *stripe) setWay(way int, tag cacheTag, e *packedEntry) {
 	s.ways[way].Store(e)
 	s.tags.Store(s.tags.Load()&^(0xffff<<(16*way)) | uint64(tag)<<(16*way))
 }
 
 // insertEntry caches e, which was looked up at sequence, unless a change has begun since.
-func (s *stripe) insertEntry(sequence uint64, tag cacheTag, e *schema.Entry) {
+func (s *stripe) insertEntry(sequence uint64, tag cacheTag, e *packedEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sequence.Load() != sequence || s.findEntry(tag, e.Key) != nil {
+	if s.sequence.Load() != sequence || s.findEntry(tag, e.getKey()) != nil {
 		return
 	}
 	// The victim depends on all the tags, so two keys do not keep evicting each other.

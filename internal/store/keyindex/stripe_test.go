@@ -5,15 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"plenum/internal/store/schema"
 )
 
-func newKeyedEntry(key string) *schema.Entry {
-	e := new(schema.Entry)
-	e.Key = key
-	return e
-}
+func newKeyedEntry(key string) *packedEntry { return newPackedEntry(key, nil) }
 
 func TestChangeEvictsOnlyTheEntriesOfItsSlot(t *testing.T) {
 	var s stripe
@@ -27,7 +21,7 @@ func TestChangeEvictsOnlyTheEntriesOfItsSlot(t *testing.T) {
 	for key, isKept := range map[string]bool{"changed": false, "same slot": false, "other slot": true, "slot 0": true} {
 		require.Equal(t, isKept, s.findEntry(tags[key], key) != nil, key)
 	}
-	require.Equal(t, "changed", s.replaced.Load().Key)
+	require.Equal(t, "changed", s.replaced.Load().getKey())
 }
 
 func TestLookupThatOverlapsAChangeIsNotCached(t *testing.T) {
@@ -44,6 +38,6 @@ func TestFullStripeCachesTheLatestLookupUnderItsOwnKey(t *testing.T) {
 		tag, key := makeCacheTag(uint64(index/2), 0), fmt.Sprint(index)
 		require.Nil(t, s.findEntry(tag, key))
 		s.insertEntry(0, tag, newKeyedEntry(key))
-		require.Equal(t, key, s.findEntry(tag, key).Key)
+		require.Equal(t, key, s.findEntry(tag, key).getKey())
 	}
 }
