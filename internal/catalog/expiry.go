@@ -14,6 +14,7 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 	"plenum/internal/wire"
 )
 
@@ -27,6 +28,9 @@ const (
 	expiryPageSize = 2000
 	// maxExpiryBatches bounds the batches of deletes in flight, each of which takes six round trips.
 	maxExpiryBatches = 6
+	// maxExpiryRateBesideReads, in objects per second, deletes the lab's day in half an hour. The scheduler alone would let
+	// expiry take most of the idle CPU time of every member.
+	maxExpiryRateBesideReads = 70_000
 	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
 	maxExpiryBatchBytes = 64 << 30
 )
@@ -202,6 +206,7 @@ func (e *expirer) runTurn(
 		isFinished bool
 	}
 	var batches []*batch
+	var pacer scheduler.Pacer
 	deletes, untilFailure := errgroup.WithContext(ctx)
 	deletes.SetLimit(maxExpiryBatches)
 	bucket, err := e.readVersionedBucket(ctx, rules.getScope())
@@ -218,6 +223,7 @@ func (e *expirer) runTurn(
 			continue
 		}
 		batches = append(batches, next)
+		pacer.Wait(untilFailure, e.coordinator.GetScheduler(), len(expired)+len(removals), maxExpiryRateBesideReads)
 		deletes.Go(func() error {
 			if err := e.removeExpiredVersions(ctx, rules, bucket, removals); err != nil {
 				return err
@@ -229,7 +235,7 @@ func (e *expirer) runTurn(
 			next.isFinished = err == nil
 			return err
 		})
-		// Only one member works at a pass. It charges the share that its peers do, so all keep the same speed across turns.
+		// Only one member works at a pass, but all apply its deletes. It charges its share, so all keep the same speed across turns.
 		err = cmp.Or(untilFailure.Err(), e.waitToDelete(untilFailure, 1+(len(expired)+len(removals))/e.coordinator.GetMemberCount()))
 	}
 	err = cmp.Or(deletes.Wait(), err)

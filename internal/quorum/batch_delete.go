@@ -14,8 +14,9 @@ import (
 	"plenum/internal/replica"
 )
 
-// maxTrailingWait bounds how long a slow member delays each batch of deletes.
-const maxTrailingWait = 250 * time.Millisecond
+// maxTrailingWait bounds how long a slow member delays each batch of deletes. The purge needs that member anyway, and
+// pulling a tombstone later costs it more than the apply.
+const maxTrailingWait = 2 * time.Second
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
 var errReplaced = errors.New("the record has been replaced")
@@ -152,7 +153,8 @@ func (b *batchDelete) commit(ctx context.Context, operations []*operation, bases
 		request.EncodeOnce()
 	}
 	// A poll asks each member at most twice.
-	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), b.coordinator.members.GetVoters().Count()
+	voters := b.coordinator.members.GetVoters()
+	b.applied, b.expectedReplyCount = make(chan struct{}, 2*record.MaxMembers), (voters &^ b.coordinator.hungMembers.selectAmong(voters)).Count()
 	started := time.Now()
 	results := b.coordinator.applyToMajority(ctx, request, nil,
 		func(ctx context.Context, target replica.Replica) (*replica.ApplyReply, error) {

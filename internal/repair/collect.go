@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,12 @@ const (
 	// same time. A member that has missed a purge is the only one with those tombstones,
 	// so its delay must not grow with the cluster.
 	maxTakeoverRank = 2
+	// maxCollectionRateBesideReads, in tombstones per second, spreads the batches of a sweep, which all members
+	// would otherwise commit in one burst.
+	maxCollectionRateBesideReads = 100_000
+	// Listing all tombstones only serves a takeover, and takes at most one part in fullSweepDivisor of the time.
+	fullSweepDivisor = 40
+	keyBufferBytes   = 64 << 10
 )
 
 // collector removes tombstones in three steps, each of which ends on all members
@@ -52,6 +60,11 @@ type collector struct {
 	lastStarted record.Version
 	// listingTime is how long the last sweep has read the index.
 	listingTime time.Duration
+	// nextFullSweep is the time from which a sweep may list all tombstones again.
+	nextFullSweep time.Time
+	pacer         scheduler.Pacer
+	// keys has the latest keys that are due. A million separate strings would double the work of a garbage collection.
+	keys strings.Builder
 }
 
 // writerSchedule decides when to collect the tombstones that one member wrote.
@@ -126,14 +139,41 @@ func (r *Repairer) runCollection(ctx context.Context) {
 }
 
 func (c *collector) findBlocker() string {
-	blocking := cluster.NewSet(c.puller.SelectPeers(func(peer pull.Peer) bool { return !peer.IsDonor() })...)
-	if !c.isVoting() || c.isCatchingUp() {
+	blocking := cluster.NewSet(c.puller.SelectPeers(func(peer pull.Peer) bool { return !peer.IsVoter() })...)
+	if !c.isVoting() {
 		blocking.Add(c.cluster.Self)
+	}
+	if blocking == 0 {
+		blocking = c.selectMembersThatLackObjects()
 	}
 	if blocking == 0 {
 		return ""
 	}
 	return fmt.Sprintf("Tombstones are kept until all members vote and have caught up. Waiting for %s.", c.joinNames(blocking))
+}
+
+// selectMembersThatLackObjects returns those whose catch-up goes before collection. A member that only trails deletes
+// is not among them: the first step sends it the tombstones that it lacks, and each step waits for it.
+func (c *collector) selectMembersThatLackObjects() (lacking cluster.Set) {
+	statuses := c.puller.GetPeers()
+	isCatchingUp := func(peer pull.Peer) bool { return peer.IsReachable() && peer.Status.CatchingUp }
+	if !c.isCatchingUp() && !slices.ContainsFunc(statuses[:], isCatchingUp) {
+		return 0
+	}
+	local, _ := c.getLocalStatus(context.Background()) // A store never fails this call.
+	local.CatchingUp, statuses[c.cluster.Self].Status = c.isCatchingUp(), local
+	currentObjectCount := uint64(math.MaxUint64)
+	for _, peer := range statuses {
+		if peer.IsReachable() && !isCatchingUp(peer) {
+			currentObjectCount = min(currentObjectCount, peer.Status.ObjectCount)
+		}
+	}
+	for member, peer := range statuses {
+		if isCatchingUp(peer) && peer.Status.ObjectCount < currentObjectCount {
+			lacking.Add(member)
+		}
+	}
+	return lacking
 }
 
 func (c *collector) setBlocker(blocker string) {
@@ -165,7 +205,7 @@ func (c *collector) findSweepStart() (record.Version, error) {
 	}
 	previousFirst := c.first
 	c.first = first
-	if !previousFirst.Version.Less(c.first.Version) || c.isOverwritten(previousFirst) {
+	if isStalled := !previousFirst.Version.Less(c.first.Version) || c.isOverwritten(previousFirst); isStalled && !time.Now().Before(c.nextFullSweep) {
 		return c.first.Version, nil
 	}
 	start := c.firstUnseen
@@ -186,6 +226,7 @@ func (c *collector) sweep(ctx context.Context) error {
 		batch := slices.Clone(due[:min(len(due), collectBatchSize)])
 		due = slices.Delete(due, 0, len(batch))
 		c.observeDeletes(batch)
+		c.pacer.Wait(ctx, c.cluster.Scheduler, len(batch), maxCollectionRateBesideReads)
 		group.Go(func() error {
 			count, err := c.collectBatch(ctx, batch)
 			refusedCount.Add(int64(count))
@@ -212,7 +253,7 @@ func (c *collector) sweep(ctx context.Context) error {
 			}
 			last[writer], start, listedCount = version, version.Next(), listedCount+1
 			if writer == c.cluster.Self && c.writers[writer].isNew(version) || !overdueEnd[writer].Less(version) {
-				due = append(due, record.KeyVersion{Key: string(key), Version: version})
+				due = append(due, record.KeyVersion{Key: c.copyKey(key), Version: version})
 			}
 		})
 		c.listingTime += time.Since(listedAt)
@@ -226,7 +267,9 @@ func (c *collector) sweep(ctx context.Context) error {
 	if len(due) > 0 {
 		startBatch()
 	}
-	c.firstUnseen = record.MaxVersion
+	if c.firstUnseen = record.MaxVersion; listsAll {
+		c.nextFullSweep = time.Now().Add(min(fullSweepDivisor*c.listingTime, c.options.getCollectionTime()))
+	}
 	for writer := range c.writers {
 		if !listsAll {
 			last[writer] = last[writer].Max(c.writers[writer].highest)
@@ -237,6 +280,15 @@ func (c *collector) sweep(ctx context.Context) error {
 		return err
 	}
 	return fmt.Errorf("members refused %d tombstones; a member does that if its disk is full, or if its copy of the key is damaged", refusedCount.Load())
+}
+
+func (c *collector) copyKey(key []byte) string {
+	if c.keys.Len()+len(key) > c.keys.Cap() {
+		c.keys.Reset()
+		c.keys.Grow(keyBufferBytes)
+	}
+	c.keys.Write(key)
+	return c.keys.String()[c.keys.Len()-len(key):]
 }
 
 // observeDeletes makes the floor of collection follow the rate at which the tombstones of batch were written.

@@ -280,3 +280,44 @@ func TestDonorThatPurgesDuringASampleStartsNoCatchUp(t *testing.T) {
 		require.Zero(t, len(fetches.GetMessages()))
 	})
 }
+
+// startHeldCatchUp applies missed to all members but the last, whose catch-up then waits for its fetches.
+func startHeldCatchUp(h *harness, missed []replica.Item) (release func()) {
+	fetches := h.Hold(testcluster.Requests("Fetch").From(2))
+	h.write([]int{0, 1}, missed...)
+	h.Nodes[2].StartRepair()
+	h.WaitUntil("the last member catches up", func() bool { return h.getReport(2).Phase == repair.PhaseCatchingUp })
+	h.Nodes[0].StartRepair()
+	h.Nodes[1].StartRepair()
+	return fetches.Release
+}
+
+func TestCollectionContinuesWhileAMemberCatchesUpWithDeletes(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		objects := h.newItems(0, 5000, 1)
+		h.write(h.getMembers(), objects...)
+		release := startHeldCatchUp(h, h.newTombstones(objects...))
+		time.Sleep(2 * time.Second)
+		require.Empty(t, h.getReport(0).CollectionBlocker)
+		require.Equal(t, repair.PhaseCatchingUp, h.getReport(2).Phase)
+		started := time.Now()
+		h.WaitUntil("the tombstones are purged", func() bool { return h.Nodes[0].GetStatus().TombstoneCount == 0 })
+		require.Less(t, time.Since(started), 15*time.Second)
+		release()
+		h.WaitUntilCollected()
+		require.Zero(t, h.Nodes[2].GetStatus().Digest.Count)
+	})
+}
+
+func TestCollectionWaitsWhileAMemberCatchesUpWithObjects(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		confirms := h.Observe(testcluster.Requests("Confirm"))
+		release := startHeldCatchUp(h, h.newItems(0, 5000, 1))
+		h.write(h.getMembers(), h.newTombstones(h.newItems(5000, 10, 1)...)...)
+		time.Sleep(10 * time.Second)
+		require.Contains(t, h.getReport(0).CollectionBlocker, "node02")
+		require.Empty(t, confirms.GetMessages())
+		release()
+		h.WaitUntilCollected()
+	})
+}
