@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: backup_lag.sh OUTPUT_DIRECTORY OBJECT_COUNT
-# Seeds a temporary cluster with objects of 8 bytes, and prints one line for each of these: the first pass of a follower, with its peak memory;
+# Seeds a temporary cluster with objects of 8 bytes, and prints one line for each of these: the first pass of a follower, with its memory over time;
 # three passes after 10 new objects, 10 overwrites and 10 deletes whose tombstones have been purged; and alternating periods of the lab's
 # load without and with the follower, with its highest lag. Needs jq and GNU time. cluster.sh lists more environment variables.
 #
@@ -8,6 +8,7 @@
 #   LOAD_SECONDS  length of a period (default 25)
 #   ROUND_COUNT   pairs of periods (default 3)
 #   CLUSTER_SIZE  number of nodes (default 3)
+#   FOLLOWER_CPUS taskset list for the follower (default: GENERATOR_CPUS, where it delays the generator)
 set -euo pipefail
 : "${CLUSTER_SIZE:=3}" "${LOAD_SCALE:=0.1}" "${LOAD_SECONDS:=25}" "${ROUND_COUNT:=3}"
 source "$(dirname "$0")/cluster.sh"
@@ -39,6 +40,17 @@ run_once() {
   echo "phase=$1 $(awk '{ printf "seconds=%s peak_mib=%d", $1, $2 / 1024 }' "$work_directory/time") ${summary#*Z: }"
 }
 
+# Prints the resident MiB of one pass, as the highest in each tenth of its duration.
+run_first_pass() {
+  local started=$SECONDS
+  "${follower[@]}" --once >>"$output_directory/follower.log" 2>&1 &
+  local pid=$!
+  while awk '$1 == "VmRSS:" { print int($2 / 1024) }' "/proc/$pid/status" 2>/dev/null; do sleep 0.2; done >"$output_directory/memory"
+  wait "$pid"
+  echo "phase=first seconds=$((SECONDS - started)) peak_mib_by_tenth=$(jq --slurp --compact-output \
+    '[range(10) as $tenth | .[length * $tenth / 10 | floor:length * ($tenth + 1) / 10 | ceil] | max]' "$output_directory/memory")"
+}
+
 # Usage: run_load NAME
 run_load() {
   "${generator[@]}" --bucket load --lab --scale "$LOAD_SCALE" --skip-prefill --duration "${LOAD_SECONDS}s" --json >"$output_directory/$1.json" &
@@ -64,9 +76,9 @@ done
 for pid in "${seed_pids[@]}"; do wait "$pid"; done
 start_nodes "$CLUSTER_SIZE"
 "$PLENUM" backup init --config "$cluster_directory/node-0/plenum.toml" --dir "$work_directory/follower" --to "$work_directory/target" >/dev/null
-follower=(taskset -c "$GENERATOR_CPUS" "$PLENUM" backup run --config "$work_directory/follower/backup.toml")
+follower=(taskset -c "${FOLLOWER_CPUS:-$GENERATOR_CPUS}" "$PLENUM" backup run --config "$work_directory/follower/backup.toml")
 
-run_once first
+run_first_pass
 echo "phase=space index_mib=$(du -sm "$work_directory/follower" | cut -f 1) manifest_mib=$(du -sm "$work_directory/target/manifest-parts" | cut -f 1)"
 wait_until is_collected
 run_once settle >/dev/null
