@@ -16,6 +16,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/time/rate"
 
 	"plenum/internal/backup/archive"
 	"plenum/internal/backup/feed"
@@ -26,6 +27,9 @@ import (
 
 // defaultBackupConfigPath is where the systemd unit expects the follower's configuration.
 const defaultBackupConfigPath = "/var/lib/plenum-backup/" + config.BackupFileName
+
+// retryWarningInterval separates the warnings about repeated requests to a target.
+const retryWarningInterval = time.Minute
 
 func newBackupCommand() *cobra.Command {
 	return newCommandGroup("backup", "Back up continuously to a directory or an S3 store, and restore to any moment",
@@ -139,7 +143,16 @@ unreachable cluster or target. It exits with 1 if only an operator can help. Fla
 			return fmt.Errorf("%s: %w", *path, err)
 		}
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-		if options.Target, err = openTarget(settings.To, settings.S3, true); err != nil {
+		retries, warnings := make(chan error, 1), rate.Sometimes{Interval: retryWarningInterval}
+		options.TargetRetries = retries
+		options.Target, err = openTarget(settings.To, settings.S3, true, func(err error) {
+			warnings.Do(func() { options.Logger.Warn("a request to the target failed and will be repeated", "error", err) })
+			select {
+			case retries <- err:
+			default:
+			}
+		})
+		if err != nil {
 			return err
 		}
 		defer options.Target.Close()
@@ -228,13 +241,13 @@ func (t *targetFlags) apply(settings *config.BackupS3) {
 	}
 }
 
-func openTarget(location string, settings config.BackupS3, isWriter bool) (target.Store, error) {
+func openTarget(location string, settings config.BackupS3, isWriter bool, reportRetry func(error)) (target.Store, error) {
 	if strings.HasPrefix(location, "s3://") && (settings.Endpoint == "" || settings.AccessKeyID == "" || settings.SecretAccessKey == "") {
 		return nil, fmt.Errorf("the target %s needs an endpoint and credentials of its own: fill in [s3] in %s, or pass --target-endpoint and set %s and %s",
 			location, config.BackupFileName, targetKeyIDVariable, targetSecretVariable)
 	}
 	return target.Open(location, target.Options{IsWriter: isWriter, S3: target.S3Options{
 		Endpoint: settings.Endpoint, Region: settings.Region, AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey,
-		CAFile: settings.CAFile, ConnectionCount: defaultImportConcurrency,
+		CAFile: settings.CAFile, ConnectionCount: defaultImportConcurrency, ReportRetry: reportRetry,
 	}})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"plenum/internal/backup/archive"
 	"plenum/internal/backup/restore"
@@ -38,7 +39,12 @@ func bindBackup(command *cobra.Command, run func(ctx context.Context, files *bac
 		if storeFlags.apply(&settings.S3); *from == "" && settings.To == "" {
 			return errors.New(`no backup is named: pass --from TARGET, or --config with a file that sets "to"`)
 		}
-		store, err := openTarget(cmp.Or(*from, settings.To), settings.S3, false)
+		warnings := rate.Sometimes{Interval: retryWarningInterval}
+		store, err := openTarget(cmp.Or(*from, settings.To), settings.S3, false, func(err error) {
+			warnings.Do(func() {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: the target fails: %s; trying again.\n", replaceControlCharacters(err.Error()))
+			})
+		})
 		if err != nil {
 			return err
 		}
@@ -70,7 +76,7 @@ type backupFiles struct {
 func (f *backupFiles) reportRedundancyLoss(loss error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !f.isReported[loss.Error()] && !f.IsCopyInFlight(loss) {
+	if !f.isReported[loss.Error()] {
 		f.isReported[loss.Error()] = true
 		fmt.Fprintf(f.warnings, "Warning: %s; other files replace it.\n", replaceControlCharacters(loss.Error()))
 	}
@@ -226,7 +232,9 @@ beside the follower. It names each object that cannot be restored and each damag
 	parseFilter, workDirectory := addFilterFlags(command, "verify"), addWorkDirectoryFlag(command)
 	isQuick := command.Flags().Bool("quick", false, "check only that the packs exist and are long enough, and download no content")
 	return bindBackup(command, func(ctx context.Context, files *backupFiles) (err error) {
-		files.ChecksCopies = true
+		if err := files.StartCopyChecks(ctx); err != nil {
+			return err
+		}
 		counter := &resultCounter{printer: newImportPrinter(command, "verify", "verified")}
 		verification := &restore.Verification{Files: files.Catalog, SkipsContent: *isQuick, Report: counter.addResult}
 		if verification.Filter, err = parseFilter(); err != nil {

@@ -8,11 +8,15 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -216,11 +220,34 @@ func TestRestoreNamesDamagedObjectsAndResumes(t *testing.T) {
 	require.ErrorContains(t, err, "is not empty")
 
 	verify := []string{"backup", "verify", "--from", target, "--work-dir", t.TempDir()}
-	require.NoError(t, os.RemoveAll(filepath.Join(target, "copy/log")))
-	requireCommand(t, verify...) // The follower may be about to write the copy of the last segment.
+	requireCommand(t, verify...)
 	require.NoError(t, os.RemoveAll(filepath.Join(target, "copy")))
 	_, err = runCommand(verify...)
-	require.ErrorContains(t, err, "nothing is lost yet, but 2 files")
+	require.ErrorContains(t, err, "nothing is lost yet, but 4 files")
+}
+
+func TestFailedRequestToAnS3TargetIsReportedAtItsFirstAttempt(t *testing.T) {
+	node := startImportTarget(t)
+	node.requireSuccess(node.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("vault")}))
+	t.Setenv(targetKeyIDVariable, os.Getenv("AWS_ACCESS_KEY_ID"))
+	t.Setenv(targetSecretVariable, os.Getenv("AWS_SECRET_ACCESS_KEY"))
+	var failsNext atomic.Bool
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.Out.URL.Scheme, request.Out.URL.Host, _ = strings.Cut(node.endpoint, "://")
+	}}
+	vault := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if failsNext.Swap(false) {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			proxy.ServeHTTP(response, request)
+		}
+	}))
+	defer vault.Close()
+	configPath := node.initFollower("--to", "s3://vault", "--target-endpoint", vault.URL, "--exclude", "vault")
+	failsNext.Store(true)
+	require.Contains(t, requireCommand(t, "backup", "run", "--once", "--config", configPath), `will be repeated" error="a request got 503`)
+	failsNext.Store(true)
+	require.Contains(t, requireCommand(t, "backup", "list", "--config", configPath), "Warning: the target fails: a request got 503")
 }
 
 func TestFollowerCredentialOnlyReadsObjectsUntilItIsRevoked(t *testing.T) {

@@ -47,6 +47,8 @@ type Options struct {
 	CAFile string
 	// ConnectionCount is the most idle connections to keep.
 	ConnectionCount int
+	// ReportRetry, unless nil, gets the error of each attempt that will be repeated. It may be called concurrently.
+	ReportRetry func(error)
 }
 
 // NewFromEnvironment returns a client for endpoint with the credentials of the environment.
@@ -93,6 +95,13 @@ func New(options Options) (*s3.Client, error) {
 			return nil, fmt.Errorf("the CA file %q: %w", path, cmp.Or(err, errors.New("the file has no PEM certificate")))
 		}
 	}
+	jitter := retry.NewExponentialJitterBackoff(maxRetryDelay)
+	backoff := retry.BackoffDelayerFunc(func(attempt int, err error) (time.Duration, error) {
+		if options.ReportRetry != nil {
+			options.ReportRetry(describeCause("a request", err))
+		}
+		return jitter.BackoffDelay(attempt, err)
+	})
 	return s3.New(s3.Options{
 		DisableLogOutputChecksumValidationSkipped: true,
 		BaseEndpoint: &options.Endpoint, UsePathStyle: true,
@@ -102,7 +111,7 @@ func New(options Options) (*s3.Client, error) {
 		HTTPClient:   timeoutClient{transport},
 		Retryer: retry.NewStandard(func(options *retry.StandardOptions) {
 			options.MaxAttempts, options.MaxBackoff, options.RateLimiter = maxAttemptCount, maxRetryDelay, ratelimit.None
-			options.Backoff = retry.NewExponentialJitterBackoff(maxRetryDelay)
+			options.Backoff = backoff
 			// The body would fail to be read again.
 			options.Retryables = slices.Insert(options.Retryables, 0, retry.IsErrorRetryable(retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
 				if errors.As(err, new(*fs.PathError)) {
@@ -173,11 +182,15 @@ func DescribeError(err error) error {
 	if !isRequest {
 		return err
 	}
+	return describeCause(operation.Operation(), err)
+}
+
+func describeCause(operationName string, err error) error {
 	if response, ok := errors.AsType[smithy.APIError](err); ok {
-		return fmt.Errorf("%s got %d %s: %s", operation.Operation(), GetStatusCode(err), response.ErrorCode(), response.ErrorMessage())
+		return fmt.Errorf("%s got %d %s: %s", operationName, GetStatusCode(err), response.ErrorCode(), response.ErrorMessage())
 	}
 	if transportError, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("%s got no response: %w", operation.Operation(), transportError)
+		return fmt.Errorf("%s got no response: %w", operationName, transportError)
 	}
 	return err
 }

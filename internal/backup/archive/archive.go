@@ -27,8 +27,9 @@ var copyPrefixes = [...]string{"", copyDirectory}
 type Archive struct {
 	store target.Store
 	codec envelopeCodec
-	// ChecksCopies makes each read of metadata verify both copies, and pass the fault of one to ReportRedundancyLoss.
-	ChecksCopies         bool
+	// checksCopies is set by Catalog.StartCopyChecks.
+	checksCopies bool
+	// ReportRedundancyLoss gets each fault of a file that another one replaces.
 	ReportRedundancyLoss func(error)
 }
 
@@ -40,9 +41,16 @@ type marker struct {
 // Open returns the backup in store, or ErrNoBackup.
 func Open(ctx context.Context, store target.Store) (*Archive, error) {
 	a := &Archive{store: store, codec: newEnvelopeCodec(), ReportRedundancyLoss: func(error) {}}
+	if err := a.checkMarker(ctx); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+func (a *Archive) checkMarker(ctx context.Context) error {
 	var found marker
 	err := a.readEitherCopy(markerName, func(name string) error {
-		data, err := store.Read(ctx, name)
+		data, err := a.store.Read(ctx, name)
 		if err == nil && (json.Unmarshal(data, &found) != nil || found.Format <= 0) {
 			return contentError{errors.New(`expected {"format": NUMBER}`)}
 		}
@@ -50,13 +58,13 @@ func Open(ctx context.Context, store target.Store) (*Archive, error) {
 	})
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w in %s: it lacks the file %s", ErrNoBackup, store, markerName)
+		return fmt.Errorf("%w in %s: it lacks the file %s", ErrNoBackup, a.store, markerName)
 	case err != nil:
-		return nil, err
+		return err
 	case found.Format != FormatVersion:
-		return nil, fmt.Errorf("the backup in %s has format %d, and this release reads format %d: use a newer release", store, found.Format, FormatVersion)
+		return fmt.Errorf("the backup in %s has format %d, and this release reads format %d: use a newer release", a.store, found.Format, FormatVersion)
 	}
-	return a, nil
+	return nil
 }
 
 // Create starts a backup in store, which must be empty.
@@ -95,7 +103,7 @@ func isFileFault(err error) bool {
 // readEitherCopy returns ErrDamaged if read finds a fault in both copies. That error is also fs.ErrNotExist if both are absent.
 func (a *Archive) readEitherCopy(name string, read func(name string) error) error {
 	err := read(name)
-	if err == nil && !a.ChecksCopies || err != nil && !isFileFault(err) {
+	if err == nil && !a.checksCopies || err != nil && !isFileFault(err) {
 		return err
 	}
 	copyName := copyDirectory + name

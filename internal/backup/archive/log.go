@@ -7,7 +7,12 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"plenum/internal/ctxtime"
 )
+
+// copyTimeout bounds the wait for the second copy of a file that has just been created.
+const copyTimeout, copyPollInterval = 5 * time.Second, 100 * time.Millisecond
 
 // TakenError means that another segment has the number of the one to append.
 type TakenError struct{ Existing Header }
@@ -138,9 +143,22 @@ func (c *Catalog) newNoCheckpointError() error {
 	return fmt.Errorf("the backup in %s has no checkpoint yet: its first pass has not finished", c)
 }
 
-// IsCopyInFlight reports whether loss, which ReportRedundancyLoss has received, only says that the last segment has no copy yet.
-func (c *Catalog) IsCopyInFlight(loss error) bool {
-	return loss.Error() == describeFault(getNumberedName(copyDirectory+logDirectory, c.GetLastSegment()), fs.ErrNotExist)
+// StartCopyChecks makes each later read of metadata verify both copies, and pass the fault of one to ReportRedundancyLoss. It checks
+// the marker at once. A running follower may have yet to copy the last segment or manifest, so it first waits up to copyTimeout for those.
+func (c *Catalog) StartCopyChecks(ctx context.Context) error {
+	names := []string{getNumberedName(copyDirectory+logDirectory, c.GetLastSegment())}
+	if count := len(c.Manifests); count > 0 {
+		names = append(names, getNumberedName(copyDirectory+manifestDirectory, c.Manifests[count-1]))
+	}
+	for deadline := time.Now().Add(copyTimeout); len(names) > 0 && time.Now().Before(deadline); {
+		if _, err := c.store.ReadAt(ctx, names[0], make([]byte, 1), 0); !errors.Is(err, fs.ErrNotExist) {
+			names = names[1:]
+		} else if err := ctxtime.Sleep(ctx, copyPollInterval); err != nil {
+			return err
+		}
+	}
+	c.checksCopies = true
+	return c.checkMarker(ctx)
 }
 
 // GetLastSegment returns the highest number in the log.

@@ -27,11 +27,12 @@ func (h *harness) verify(store *backuptest.MemoryTarget) (v verification) {
 	if err != nil {
 		return verification{failures: []string{err.Error()}}
 	}
-	files.ChecksCopies, files.ReportRedundancyLoss = true, func(err error) {
+	files.ReportRedundancyLoss = func(err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		v.warnings = append(v.warnings, err.Error())
 	}
+	require.NoError(h.t, files.StartCopyChecks(h.t.Context()))
 	workspace, err := restore.NewMemoryWorkspace()
 	require.NoError(h.t, err)
 	defer workspace.Close()
@@ -119,7 +120,7 @@ func TestDamageToAnyFileIsRepairedByItsCopyOrNamed(t *testing.T) {
 				damaged.ChangeFile(name, damage)
 				isPack := strings.HasPrefix(name, "packs/")
 				require.Equal(t, isPack, h.checkDamagedTarget(damaged, states, description), description)
-				if !isPack && !strings.HasSuffix(name, ".json") {
+				if !isPack {
 					require.Contains(t, strings.Join(h.verify(damaged).warnings, "\n"), name, description)
 				}
 			}
@@ -168,5 +169,20 @@ func TestSegmentOfAnotherBackupIsRefused(t *testing.T) {
 		original.ChangeFile("log/000000000002", func([]byte) []byte { return foreign })
 		_, err = h.tryRestore(original, time.Time{})
 		require.ErrorContains(t, err, "is from another backup")
+	})
+}
+
+func TestVerifyWaitsForTheCopiesThatAFollowerIsWriting(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, h *harness) {
+		h.put("tiles/a", "tile")
+		h.backUp()
+		for _, name := range []string{"copy/log/000000000001", "copy/manifests/000000000001"} {
+			content, err := h.target.Read(t.Context(), name)
+			require.NoError(t, err)
+			require.NoError(t, h.target.Delete(t.Context(), name))
+			require.Contains(t, h.verify(h.target).warnings, name+" is missing")
+			time.AfterFunc(3*time.Second, func() { h.target.ChangeFile(name, func([]byte) []byte { return content }) })
+			require.Equal(t, verification{}, h.verify(h.target))
+		}
 	})
 }

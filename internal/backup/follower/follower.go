@@ -15,7 +15,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,7 +44,6 @@ const (
 	maxOnceAttempts = 5
 	retryDelay      = time.Second
 	maxLoggedKeys   = 10
-	reportTimeout   = 5 * time.Second
 )
 
 // Options configure a Follower.
@@ -54,7 +52,9 @@ type Options struct {
 	// DialAddress, unless nil, connects to the members that Nodes lacks.
 	DialAddress func(ctx context.Context, address string) (feed.Transport, error)
 	Target      target.Store
-	Filter      archive.Filter
+	// TargetRetries, unless nil, delivers the errors of attempts that Target repeats by itself.
+	TargetRetries <-chan error
+	Filter        archive.Filter
 	// Retention is how far back any moment stays restorable.
 	Retention time.Duration
 	// Interval separates the starts of two passes.
@@ -226,7 +226,9 @@ func (f *Follower) GetExchangedBytes() (byteCount int64) {
 // runPass returns the last checkpoint, which is new if isRequired is set or something has changed. It reports the outcome to the cluster.
 func (f *Follower) runPass(ctx context.Context, isRequired, recopiesAll bool) (archive.Header, error) {
 	f.finishMaintenance(false)
+	stopReports := f.startRetryReports(ctx)
 	err := f.writeCheckpoint(ctx, isRequired, recopiesAll)
+	stopReports()
 	if pebble.IsCorruptionError(err) {
 		err = fmt.Errorf("the index is damaged: %w; delete %s to rebuild it from the target", err, f.options.IndexDirectory)
 	}
@@ -308,23 +310,5 @@ func (f *Follower) logCopyProgress(header *archive.Header) {
 	if time.Since(f.lastProgressLog) >= logInterval/6 {
 		f.lastProgressLog = time.Now()
 		f.options.Logger.Info("copying", "objects", header.ObjectCount, "size", humanize.IBytes(uint64(header.ByteCount)))
-	}
-}
-
-// reportProgress ignores errors: the status then shows a lag that grows.
-func (f *Follower) reportProgress(ctx context.Context, failure error) {
-	if f.progress.Failure = ""; failure != nil {
-		text := strings.ReplaceAll(failure.Error(), "\n", "; ")
-		f.progress.Failure = strings.ToValidUTF8(text[:min(len(text), catalog.MaxFollowerFailureSize)], "")
-	}
-	if header := f.index.state.header; f.progress.CheckpointTime.IsZero() && header.Checkpoint > 0 {
-		f.progress.CheckpointTime, f.progress.UnreadableCount = header.Time, header.UnreadableCount
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	for _, m := range f.members {
-		if !m.hasFailedRecently() && m.call(ctx, func(client feed.Client) error { return client.ReportProgress(ctx, f.progress) }) == nil {
-			return
-		}
 	}
 }

@@ -467,3 +467,31 @@ func TestIdleFollowerReportsProgressAndWritesFewCheckpoints(t *testing.T) {
 		require.WithinDuration(t, time.Now(), followers[0].CheckpointTime, 7*time.Second)
 	})
 }
+
+func TestStatusShowsARepeatedRequestToTheTargetBeforeThePassEnds(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, h *harness) {
+		h.put("tiles/a", "tile")
+		getFailure := func() string {
+			followers, err := catalog.ListLocalFollowers(t.Context(), h.Nodes[0].GetStore())
+			assert.NoError(t, err)
+			return followers[0].Failure
+		}
+		retries := make(chan error, 1)
+		var failures []string
+		h.options.TargetRetries = retries
+		h.options.Target = backuptest.InterceptedTarget{Store: h.target, Intercept: func(_ context.Context, name string, run func() error) error {
+			if strings.HasPrefix(name, "packs/") {
+				retries <- errors.New("connection refused")
+				for _, delay := range []time.Duration{time.Second, 20 * time.Second} {
+					time.Sleep(delay)
+					failures = append(failures, getFailure())
+				}
+				retries <- errors.New("connection reset")
+				time.Sleep(time.Second)
+			}
+			return run()
+		}}
+		h.backUp()
+		require.Equal(t, []string{"the target: connection refused; trying again", "", ""}, append(failures, getFailure()))
+	})
+}
