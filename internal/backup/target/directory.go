@@ -13,6 +13,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"plenum/internal/store/filecache"
+	"plenum/internal/store/filesystem"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	temporaryDirectory = ".tmp"
 	// abandonedAge is the age from which a temporary file cannot belong to another process that still runs.
 	abandonedAge = time.Hour
+	// minDirectBytes is the size from which a transfer bypasses the page cache.
+	minDirectBytes = 1 << 20
 )
 
 // directoryStore keeps its root open, so it never writes into the mount point of a file system that has been unmounted.
@@ -67,7 +72,7 @@ func (s *directoryStore) Create(_ context.Context, name string, data []byte) err
 		return err
 	}
 	defer s.root.Remove(temporaryName) //nolint:errcheck // removeAbandonedFiles tries again.
-	if _, err = file.Write(data); err == nil {
+	if err = writeContent(file, data); err == nil {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
@@ -75,6 +80,19 @@ func (s *directoryStore) Create(_ context.Context, name string, data []byte) err
 	}
 	// The caller may rely on an existing file, whose writer was killed before this sync.
 	return errors.Join(s.root.Link(temporaryName, name), s.syncDirectory(path.Dir(name)))
+}
+
+// writeContent fills an empty file. A large one bypasses the page cache, which would take more CPU time than all else that a follower does.
+func writeContent(file *os.File, data []byte) error {
+	if len(data) < minDirectBytes || !filesystem.EnableDirectWrites(file, int64(len(data))) {
+		_, err := file.Write(data)
+		return err
+	}
+	padding := make([]byte, -len(data)&(filesystem.DirectAlignment-1))
+	if err := filesystem.WriteDirectly(file, 0, [][]byte{data, padding}, int64(len(data)+len(padding))); err != nil {
+		return &fs.PathError{Op: "write", Path: file.Name(), Err: err}
+	}
+	return file.Truncate(int64(len(data)))
 }
 
 func (s *directoryStore) createDirectory(name string) error {
@@ -112,6 +130,12 @@ func (s *directoryStore) ReadAt(_ context.Context, name string, output []byte, o
 		return 0, err
 	}
 	defer file.Close()
+	// A failure is repeated through the page cache, which tells a short file from an error.
+	if len(output) >= minDirectBytes {
+		if count, err := (filecache.DirectReader{File: file}).ReadAt(output, offset); err == nil {
+			return count, nil
+		}
+	}
 	count, err := file.ReadAt(output, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil

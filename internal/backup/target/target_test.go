@@ -1,9 +1,12 @@
 package target
 
 import (
+	"bytes"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -58,4 +61,23 @@ func TestWriterRemovesOnlyAbandonedTemporaryFiles(t *testing.T) {
 	defer store.Close()
 	require.NoFileExists(t, abandoned)
 	require.FileExists(t, recent)
+}
+
+func TestLargeFileKeepsItsSizeAndIsReadAtAnyOffset(t *testing.T) {
+	store, err := Open(t.TempDir(), Options{IsWriter: true})
+	require.NoError(t, err)
+	defer store.Close()
+	for _, size := range []int{minDirectBytes - 1, minDirectBytes, minDirectBytes + 1, 5<<20 + 4095} {
+		name, content := strconv.Itoa(size), make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(content)
+		require.NoError(t, store.Create(t.Context(), name, content))
+		for _, offset := range []int{0, 1, 4096, size - 1, size} {
+			for _, length := range []int{minDirectBytes, size - offset, size - offset + 1} {
+				output := make([]byte, length)
+				count, err := store.ReadAt(t.Context(), name, output, int64(offset))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(content[offset:min(offset+length, size)], output[:count]), "%d bytes at %d of %d", length, offset, size)
+			}
+		}
+	}
 }

@@ -31,7 +31,10 @@ func getPadding(data []byte) uintptr {
 // DirectReader reads with O_DIRECT, so it sees what the device holds and displaces nothing from the page cache.
 // It reads File instead if the file system has no direct reads.
 type DirectReader struct {
-	File vfs.File
+	File interface {
+		io.ReaderAt
+		Fd() uintptr
+	}
 	// IsInPlace saves a copy if the offset and the buffer are aligned to recycle.HugeBufferAlignment. ReadAt then
 	// also overwrites the buffer's capacity up to the next such boundary.
 	IsInPlace bool

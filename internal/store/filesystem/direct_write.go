@@ -6,7 +6,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"plenum/internal/recycle"
@@ -21,10 +20,13 @@ const (
 	minExtentCount, maxExtentBytes, extentUnit = 8, 16 << 20, 64 << 10
 )
 
+// descriptorFile is a vfs.File or an *os.File.
+type descriptorFile interface{ Fd() uintptr }
+
 // EnableDirectWrites makes the writes to file bypass the page cache, and reports whether it did. That needs a kernel and
 // file system that state their support, as ext4 and XFS do from Linux 6.1 on. Only WriteDirectly may write the file then.
 // The file must be empty, and is expected to grow to about finalBytes.
-func EnableDirectWrites(file vfs.File, finalBytes int64) bool {
+func EnableDirectWrites(file descriptorFile, finalBytes int64) bool {
 	var status unix.Statx_t
 	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status) != nil || status.Dio_offset_align == 0 ||
 		max(status.Dio_offset_align, status.Dio_mem_align) > DirectAlignment {
@@ -37,7 +39,7 @@ func EnableDirectWrites(file vfs.File, finalBytes int64) bool {
 
 // setExtentSize makes XFS allocate size bytes at a time, and free the rest when file is closed. Direct writes to several
 // files would otherwise interleave their extents. Ext4 needs no such advice, and refuses it.
-func setExtentSize(file vfs.File, size int64) {
+func setExtentSize(file descriptorFile, size int64) {
 	// These are FS_IOC_FSGETXATTR, FS_IOC_FSSETXATTR, FS_XFLAG_EXTSIZE and struct fsxattr of linux/fs.h.
 	const getAttributes, setAttributes, extentSizeFlag = 0x801c581f, 0x401c5820, 0x800
 	var attributes struct {
@@ -52,7 +54,7 @@ func setExtentSize(file vfs.File, size int64) {
 
 // WriteDirectly writes the concatenation of parts at offset, in calls of at most pieceBytes. Each of these three sizes
 // is a multiple of DirectAlignment. The device reads the aligned blocks of recycle.RequestArena in place, and all else from a copy in huge pages.
-func WriteDirectly(file vfs.File, offset int64, parts [][]byte, pieceBytes int64) error {
+func WriteDirectly(file descriptorFile, offset int64, parts [][]byte, pieceBytes int64) error {
 	return alignParts(parts, int(pieceBytes), func(vector [][]byte) error {
 		for len(vector) > 0 {
 			count, err := unix.Pwritev(int(file.Fd()), vector, offset)
