@@ -237,7 +237,11 @@ func (s *Store) Fetch(ctx context.Context, request *replica.FetchRequest) (*repl
 			}
 		}
 		reply.Items = reply.NewItems(len(entries))
-		for _, index := range sortByLocation(entries) {
+		order, prefetchedCount := sortByLocation(entries), 0
+		for position, index := range order {
+			if position == prefetchedCount {
+				prefetchedCount += s.prefetchSegmentBodies(request, entries, order[position:])
+			}
 			if err := cmp.Or(ctx.Err(), s.readItem(ctx, request, &entries[index], &reply.Items[index], &reply.ContentBuffers)); err != nil {
 				return err
 			}
