@@ -15,6 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"plenum/internal/catalog"
 	"plenum/internal/export"
@@ -24,8 +25,10 @@ import (
 
 const (
 	defaultImportConcurrency = 64
-	maxImportConcurrency     = 1024
-	importProgressInterval   = 5 * time.Second
+	// defaultSmallConcurrency applies unless --concurrency is set.
+	defaultSmallConcurrency = 256
+	maxImportConcurrency    = 1024
+	importProgressInterval  = 5 * time.Second
 )
 
 func newImportCommand() *cobra.Command {
@@ -66,9 +69,10 @@ interruption. The exit status is 1 if a line is invalid, or an object could not 
 
 // uploadFlags are those of the commands that write to a cluster through package importer.
 type uploadFlags struct {
-	options  importer.Options
-	endpoint string
-	settings []string
+	options         importer.Options
+	endpoint        string
+	settings        []string
+	concurrencyFlag *pflag.Flag
 }
 
 func addUploadFlags(command *cobra.Command) *uploadFlags {
@@ -78,7 +82,8 @@ func addUploadFlags(command *cobra.Command) *uploadFlags {
 	flags.StringVar(&u.options.TargetBucket, "to-bucket", "", "upload to `BUCKET` instead of the one selected bucket")
 	flags.BoolVar(&u.options.ReplacesExisting, "replace", false, "overwrite the objects and settings that differ")
 	flags.BoolVar(&u.options.IsDryRun, "dry-run", false, "list what would be written, and write nothing")
-	flags.IntVar(&u.options.Concurrency, "concurrency", defaultImportConcurrency, "the most objects in flight")
+	flags.IntVar(&u.options.Concurrency, "concurrency", defaultImportConcurrency, "the most objects in flight; without this flag, 256 for those of up to 64 KiB")
+	u.concurrencyFlag = flags.Lookup("concurrency")
 	return u
 }
 
@@ -86,7 +91,10 @@ func (u *uploadFlags) newImporter(printer *importPrinter) (*importer.Importer, e
 	if err := u.completeOptions(); err != nil {
 		return nil, err
 	}
-	client, err := s3client.NewFromEnvironment(cmp.Or(u.endpoint, os.Getenv("AWS_ENDPOINT_URL")), 2*u.options.Concurrency)
+	if !u.concurrencyFlag.Changed {
+		u.options.SmallConcurrency = defaultSmallConcurrency
+	}
+	client, err := s3client.NewFromEnvironment(cmp.Or(u.endpoint, os.Getenv("AWS_ENDPOINT_URL")), 2*u.options.Concurrency+u.options.SmallConcurrency)
 	if err != nil {
 		return nil, err
 	}

@@ -377,6 +377,40 @@ func TestImportContinuesAfterLostResponsesAndARefusal(t *testing.T) {
 	}
 }
 
+func TestImportSendsMoreSmallObjectsAtOnceUnlessTheConcurrencyIsSet(t *testing.T) {
+	node := startImportTarget(t)
+	for _, c := range []struct {
+		size, expectedCount int
+		flags               []string
+	}{{size: 64 << 10, expectedCount: 256}, {size: 64<<10 + 1, expectedCount: 64}, {size: 1, expectedCount: 3, flags: []string{"--concurrency", "3"}}} {
+		directory, contents := t.TempDir(), map[string]string{}
+		for index := range c.expectedCount + 5 {
+			contents[fmt.Sprint(index)] = strings.Repeat("x", c.size)
+		}
+		writeFirstReleaseExport(t, directory, contents)
+		var putCount, heldCount atomic.Int64
+		released := make(chan struct{})
+		endpoint := node.startProxy(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			if request.Method != http.MethodPut || request.URL.Path == "/tiles" {
+				forward.ServeHTTP(response, request)
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body)
+			if putCount.Add(1) == int64(c.expectedCount) {
+				time.Sleep(100 * time.Millisecond)
+				heldCount.Store(putCount.Load())
+				close(released)
+			}
+			select {
+			case <-released:
+			case <-time.After(waitTimeout):
+			}
+		})
+		requireCommand(t, append([]string{"import", directory, "--endpoint", endpoint}, c.flags...)...)
+		require.EqualValues(t, []int64{int64(c.expectedCount), int64(len(contents))}, []int64{heldCount.Load(), putCount.Load()})
+	}
+}
+
 func TestImportKeepsAWriteThatArrivesAfterItsCheck(t *testing.T) {
 	node := startImportTarget(t)
 	putTile(t, node.client, "tile")

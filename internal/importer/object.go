@@ -153,12 +153,14 @@ func (u *objectUpload) uploadWhole(ctx context.Context, condition writeCondition
 
 // sendBody calls send with a range of the content, once fewer than Options.Concurrency bodies are in flight.
 func (u *objectUpload) sendBody(ctx context.Context, offset, length int64, send func(body io.ReadSeeker) error) error {
-	select {
-	case u.bodySlots <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if !u.isSmall(u.entry.Size) || len(u.entry.Parts) > 0 {
+		select {
+		case u.bodySlots <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		defer func() { <-u.bodySlots }()
 	}
-	defer func() { <-u.bodySlots }()
 	body, err := u.content.OpenRange(offset, length)
 	if err != nil {
 		return objectError{err}
