@@ -273,3 +273,30 @@ A model that wrote none of these changes read each diff that removed lines from 
 | `TestBodyThatTheCommitDoesNotUseIsFreed` | It waits for the canceled write before it reads the file. | As strict |
 | `TestDamagedVersionBlocksOverwritesUntilItIsRemoved` | It waits for all replicas between its two writes. For a while it ran repair instead, which hid [a bug](versioned-buckets.md#a-write-that-overtakes-its-history-record). | Not reviewed; the assertions are unchanged. |
 | The tests of the sorted rebuild and of `ScanTombstones` | They compare the contents of tables instead of their names. | As strict, by reading |
+
+## An eighth review, from cd7384f
+
+A model that wrote no product code read each diff that removed lines from a test, a checker or a safeguard.
+
+### The expected failures of 993034b for lost data and wrong answers
+
+It compared each test of those eleven rows with its form at 993034b. None still has its mark.
+
+| Row | Faults | Check of the answers |
+|---|---|---|
+| A delayed erasure, a key that rots on all holders, a mirror, slow clocks (two tests), a refused write in available mode | Unchanged; one test has a case more | Unchanged or stricter |
+| Earlier releases (three tests) | Unchanged, but an earlier release is imitated by a flag instead of a clock | Unchanged or stricter. One no longer requires a report of a loss, and requires a refusal or the right answer instead. |
+| A vouch drops a last copy | Unchanged | Stricter about the content: it is read back, after an import from the quarantine |
+| Three dead body disks | Unchanged | **Changed.** The key gets 500 until `--revert-damaged`, and the old check follows that. |
+| A late write behind a proxy | The gateway instead of HAProxy, and two cases more | Stricter: 404 instead of any status but 200. Behind another proxy it is a limit of the fault model. |
+| An unseen rollback; damaged twice and rolled back twice | Unchanged | **Replaced.** Both are limits of the fault model now, and the tests assert the safest behavior. |
+
+### Later changes
+
+| Tests | Verdict |
+|---|---|
+| `TestDamagedVersionBlocksOverwritesUntilItIsRemoved` (15d7eec, db1d095) | As strict, in both forms: the fault and the assertions are unchanged, and repair was stopped before the fault. But the first form hid a product bug, the late history record that db1d095 fixed. The second needs no repair. |
+| `test/history/version_check.go` (fb01254) | Stricter. The excuse for times out of order is gone, and a 404 must name its marker. Only the checkpoints of a backup are exempt from the latter, as all reads were before. |
+| `TestReadDoesNotWaitForTheHungDiskOfAFailedWrite`, `TestReadsAvoidANodeThatIsMuchSlowerThanTheOthers` | The mark is gone. The first has three more cases, and 500 ms instead of 2 s. |
+| The default seeds of `test/fault` | Stricter: the second one uses versions. |
+| Four tests and two safeguards, for the set of members in the gossip (5824572) | Only their set-up, and the text that the patches match |
