@@ -221,17 +221,13 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 	if read.bucket.phase == phaseDeleting {
 		options.Guard, next = new(read.bucketValue.KeyVersion()), phaseDeleted
 	}
-	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
-	if err == nil && len(page.Records) == 0 && read.bucket.isVersioned() {
-		options.Prefix = record.GetHistoryPrefix(options.Prefix)
-		if page, err = c.coordinator.List(ctx, quorum.ConsistencyQuorum, options); err == nil && len(page.Records) > 0 {
-			return fmt.Errorf("%w: it has noncurrent versions or delete markers", ErrBucketNotEmpty)
-		}
+	checkEmpty := c.checkEmpty
+	if next == phaseDeleting && caller.mayHaveTimedOutBefore(readTime.Add(time.Minute)) {
+		checkEmpty = c.checkEmptyBriefly
 	}
+	err := checkEmpty(ctx, read.bucket, options)
 	if err != nil {
 		return err
-	} else if len(page.Records) > 0 {
-		return ErrBucketNotEmpty
 	}
 	if next == phaseDeleted && caller.mayHaveTimedOutBefore(readTime) {
 		// A CreateBucket, setting or upload after the timeout may have preceded the mark, and so has not cancelled it.
@@ -243,4 +239,35 @@ func (c *Catalog) advanceDeletion(ctx context.Context, caller *Caller, bucket st
 		return errBucketChanged
 	}
 	return err
+}
+
+// checkEmpty returns ErrBucketNotEmpty if options, which select the objects of bucket, find one of them or of their versions.
+func (c *Catalog) checkEmpty(ctx context.Context, bucket bucketState, options quorum.ListOptions) error {
+	page, err := c.coordinator.List(ctx, quorum.ConsistencyQuorum, options)
+	if err == nil && len(page.Records) == 0 && bucket.isVersioned() {
+		options.Prefix = record.GetHistoryPrefix(options.Prefix)
+		if page, err = c.coordinator.List(ctx, quorum.ConsistencyQuorum, options); err == nil && len(page.Records) > 0 {
+			return fmt.Errorf("%w: it has noncurrent versions or delete markers", ErrBucketNotEmpty)
+		}
+	}
+	if err == nil && len(page.Records) > 0 {
+		return ErrBucketNotEmpty
+	}
+	return err
+}
+
+// briefCheckTimeout leaves most of the shortest timeout of a client for the mark.
+const briefCheckTimeout = 100 * time.Millisecond
+
+// checkEmptyBriefly is checkEmpty for a request behind a proxy, which must set its mark before its client can have timed out.
+// It returns nil after briefCheckTimeout, if this member's disk shows no object. A mark on a busy bucket would delay its reads.
+func (c *Catalog) checkEmptyBriefly(ctx context.Context, bucket bucketState, options quorum.ListOptions) error {
+	briefContext, cancel := context.WithTimeout(ctx, briefCheckTimeout)
+	defer cancel()
+	if err := c.checkEmpty(briefContext, bucket, options); briefContext.Err() == nil || errors.Is(err, ErrBucketNotEmpty) {
+		return err
+	} else if !c.coordinator.IsLocallyEmpty(ctx, options.Prefix) {
+		return c.checkEmpty(ctx, bucket, options)
+	}
+	return ctx.Err()
 }

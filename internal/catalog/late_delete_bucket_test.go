@@ -10,7 +10,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 func TestDeleteBucketThatPausedAfterItsStartUndoesNoCreateBucket(t *testing.T) {
@@ -69,9 +68,16 @@ func TestDeleteBucketWithASlowListingKeepsAnObject(t *testing.T) {
 	})
 }
 
-func TestDeleteBucketWithSlowListingsSucceedsInItsFirstRetry(t *testing.T) {
+// deleteBucketWithALateMark sends a proxied DeleteBucket to node 0, whose mark arrives after the timeout of its client.
+func (f *fixture) deleteBucketWithALateMark() error {
+	resume := f.holdCall(selectPhase(phaseDeleting).From(0), func() error { return f.getCatalog(0).DeleteBucket(f.ctx, newProxiedRoot(), bucket) })
+	time.Sleep(2 * clientTimeout)
+	return resume()
+}
+
+func TestDeleteBucketWithALateMarkSucceedsInItsFirstRetry(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
-		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), quorum.ErrAbandoned)
+		require.ErrorIs(t, f.deleteBucketWithALateMark(), quorum.ErrAbandoned)
 		require.NoError(t, f.deleteBucketWithDelayedListings(2*clientTimeout))
 		require.ErrorIs(t, f.getCatalog(1).HeadBucket(f.ctx, newRoot(), bucket), catalog.ErrNoSuchBucket)
 	})
@@ -79,8 +85,8 @@ func TestDeleteBucketWithSlowListingsSucceedsInItsFirstRetry(t *testing.T) {
 
 func TestDeleteBucketWithSlowListingsSucceedsAtOnce(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
-		err := f.deleteBucketWithDelayedListings(2 * clientTimeout)
-		xfail.ExpectFailure(t, quorum.ErrAbandoned.Error(), func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, f.deleteBucketWithDelayedListings(2*clientTimeout))
+		require.ErrorIs(t, f.getCatalog(1).HeadBucket(f.ctx, newRoot(), bucket), catalog.ErrNoSuchBucket)
 	})
 }
 
@@ -102,7 +108,7 @@ func TestDeleteBucketThroughANodeWithAFastClockIsNotOvertakenByItsOwnMark(t *tes
 func TestSlowWriteCancelsALaterMark(t *testing.T) {
 	runLateWriteFixture(t, func(t *testing.T, f *fixture) {
 		caller := newProxiedRoot()
-		require.ErrorIs(t, f.deleteBucketWithDelayedListings(2*clientTimeout), quorum.ErrAbandoned)
+		require.ErrorIs(t, f.deleteBucketWithALateMark(), quorum.ErrAbandoned)
 		require.NoError(t, f.putObjectAs(caller, "key"), "a mark is no later write")
 	})
 }

@@ -119,3 +119,9 @@ func (c *Coordinator) MayHaveRecord(ctx context.Context, prefix string) bool {
 	page, err := c.listLocally(ctx, &replica.ListRequest{Prefix: prefix, Limit: 1, IncludesTombstones: true})
 	return err != nil || len(page.Entries) > 0
 }
+
+// IsLocallyEmpty reports whether this member's disk, which may be stale, shows without delay that no key under prefix is live.
+func (c *Coordinator) IsLocallyEmpty(ctx context.Context, prefix string) bool {
+	page, err := c.listLocally(ctx, &replica.ListRequest{Prefix: prefix, Limit: 1})
+	return err == nil && !page.Truncated
+}
