@@ -11,6 +11,7 @@ import (
 	"plenum/internal/members"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -37,7 +38,8 @@ func (r *Reader) NewBlobReader(candidates cluster.Set) *replica.BlobReader {
 	for member := range candidates.All() {
 		sources = append(sources, r.client.GetReplica(member))
 	}
-	return &replica.BlobReader{Sources: sources}
+	slot := &sharedSlot{window: &r.copyWindow, lock: make(chan struct{}, 1)}
+	return &replica.BlobReader{Sources: sources, AdmitRead: slot.admitRead}
 }
 
 // selectFastMembers returns the preferred candidates. Those that have not been asked are among them.
@@ -81,6 +83,7 @@ func (s *hedgedBlobSource) readHedged(ctx context.Context, request *replica.Read
 		reply, err := s.reader.readBlobInSlot(ctx, member, request, primarySlot)
 		if err == nil && stop() {
 			s.chunkTimes[member].Observe(time.Since(started), 1)
+			s.reader.copyWindow.ObserveTransfer(time.Since(started))
 		}
 		return reply, err
 	})
@@ -111,4 +114,31 @@ func (r *Reader) readBlobInSlot(
 		<-primarySlot
 	}
 	return reply, err
+}
+
+// sharedSlot is the slot of one copy in Reader.copyWindow, whose targets read each chunk together.
+type sharedSlot struct {
+	window *scheduler.Window
+	// lock guards userCount, and is held during the wait for the slot.
+	lock      chan struct{}
+	userCount int
+}
+
+// admitRead implements replica.BlobReader.AdmitRead. All its callers must be canceled together.
+func (s *sharedSlot) admitRead(ctx context.Context) (release func(), err error) {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	if s.userCount == 0 {
+		if err := s.window.AcquireSlot(ctx); err != nil {
+			return nil, err
+		}
+	}
+	s.userCount++
+	return func() {
+		s.lock <- struct{}{}
+		defer func() { <-s.lock }()
+		if s.userCount--; s.userCount == 0 {
+			s.window.ReleaseSlot()
+		}
+	}, nil
 }

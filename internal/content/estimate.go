@@ -185,6 +185,23 @@ func (r *Reader) guessSource(read *contentRead, sources []readplan.Source, membe
 	return r.newSource(member, replica.ReadEstimate{TimePerMiB: unknownTimePerMiB})
 }
 
+// addLateSource adds a guess for a holder whose estimate is not in sources, if the links of all of usable are much slower than
+// its own. A slow link still carries an estimate at once. Should that holder have stopped, the read is repeated like any guess.
+func (r *Reader) addLateSource(read *contentRead, sources, usable []readplan.Source) []readplan.Source {
+	late := read.holders & read.candidates & r.client.GetPeers() & r.client.GetVoters()
+	for _, source := range sources {
+		late.Remove(source.Member)
+	}
+	for member := range late.All() {
+		guess := r.newSource(member, replica.ReadEstimate{TimePerMiB: unknownTimePerMiB})
+		maxLinkTime := slowLinkFactor*guess.GetTotalTime(read.Length) + members.MaxHedgeDelay
+		if !slices.ContainsFunc(usable, func(source readplan.Source) bool { return source.GetLinkTime(read.Length) <= maxLinkTime }) {
+			usable = append(usable, guess)
+		}
+	}
+	return usable
+}
+
 // observeLink records that length bytes from a peer spent duration in the network.
 func (r *Reader) observeLink(member int, length int64, duration time.Duration) {
 	duration = max(0, duration-r.client.GetLatency(member))

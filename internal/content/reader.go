@@ -15,6 +15,7 @@ import (
 	"plenum/internal/readplan"
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 const (
@@ -68,6 +69,8 @@ type Reader struct {
 	// copyHedgeSlots allow all blob copies together one hedge in flight to each member. That suffices to bypass a hung
 	// source, because those hedges end quickly, and it bounds the added traffic if this node's own link is slow.
 	copyHedgeSlots [record.MaxMembers]chan struct{}
+	// copyWindow bounds the copies that read a chunk at the same time.
+	copyWindow scheduler.Window
 	// linkTimesPerMiB is what content from each peer has lately spent in the network.
 	linkTimesPerMiB [record.MaxMembers]members.Estimate
 	// assignedTimes sums the disk time of all parts that each member has been given. planMutex orders the changes.
@@ -175,6 +178,7 @@ func (r *Reader) planParts(read *contentRead) []readplan.Part {
 		usable = append(usable, r.guessSource(read, sources, read.candidates))
 	}
 	r.compareLocalDisk(local, usable, read.Length)
+	usable = r.addLateSource(read, sources, usable)
 
 	// The tiles of one screen get the same estimates, and must not all go to the same disk.
 	r.planMutex.Lock()

@@ -14,7 +14,6 @@ import (
 	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 const (
@@ -182,7 +181,7 @@ func TestConcurrentBlobWriteBacksSucceedOnASaturatedLink(t *testing.T) {
 	runCluster(t, 7, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer time.Sleep(10 * time.Minute) // The delayed calls must end before the test.
 		_, err := measureConcurrentWriteBacks(t, cluster, 2, func() { limitInboundLink(cluster, chunkTransferTime, 16, new(atomic.Int64)) })
-		xfail.ExpectFailure(t, quorum.ErrNoQuorum.Error(), func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"plenum/internal/testcluster"
-	"plenum/test/xfail"
 )
 
 // measureDownloadBesideASlowLink returns how long node 2 takes to serve 12 MiB that only its peers hold.
@@ -32,6 +31,5 @@ func measureDownloadBesideASlowLink(t *testing.T, estimateDelay time.Duration) (
 func TestDownloadAvoidsASlowLinkAlthoughTheOtherPeerEstimatesLate(t *testing.T) {
 	const maxDuration = 5 * time.Second
 	require.Less(t, measureDownloadBesideASlowLink(t, 0), maxDuration, "without the delay")
-	duration := measureDownloadBesideASlowLink(t, 60*time.Millisecond)
-	xfail.ExpectFailure(t, `is not less than "5s"`, func(t require.TestingT) { require.Less(t, duration, maxDuration) })
+	require.Less(t, measureDownloadBesideASlowLink(t, 60*time.Millisecond), maxDuration)
 }

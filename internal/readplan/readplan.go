@@ -44,9 +44,12 @@ func (s *Source) GetDiskTime(length int64) time.Duration {
 	return s.TimePerRead + scaleByMiB(s.TimePerMiB, length)
 }
 
+// GetLinkTime returns for how long length bytes would occupy the link.
+func (s *Source) GetLinkTime(length int64) time.Duration { return scaleByMiB(s.LinkTimePerMiB, length) }
+
 // GetTotalTime returns after what time length bytes would have arrived.
 func (s *Source) GetTotalTime(length int64) time.Duration {
-	return s.Wait + s.GetDiskTime(length) + s.RoundTrip + scaleByMiB(s.LinkTimePerMiB, length)
+	return s.Wait + s.GetDiskTime(length) + s.RoundTrip + s.GetLinkTime(length)
 }
 
 // GetOptimisticTime is GetTotalTime, except that an idle disk reads one piece in no time. A disk that

@@ -48,12 +48,21 @@ type BlobReader struct {
 	Concurrency int
 	// WaitForChunk, unless nil, throttles CopyBlob. It runs beside each read, and outside its timeout.
 	WaitForChunk func(ctx context.Context, length int64) error
-	current      atomic.Int64
+	// AdmitRead, unless nil, precedes the read of each chunk, outside its timeout. release follows that read.
+	AdmitRead func(ctx context.Context) (release func(), err error)
+	current   atomic.Int64
 }
 
 // ReadChunk returns up to BlobChunkSize bytes of a blob. If no source has them,
 // the error joins those of all sources.
 func (r *BlobReader) ReadChunk(ctx context.Context, id record.BlobID, offset, length int64) (*DataReply, error) {
+	if r.AdmitRead != nil {
+		release, err := r.AdmitRead(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("wait to read blob %s at offset %d: %w", id, offset, err)
+		}
+		defer release()
+	}
 	request := &ReadBlobRequest{ID: id, Offset: offset, Length: length}
 	var failures error
 	first := int(r.current.Load())
