@@ -159,6 +159,9 @@ func (s *server) run() {
 		s.cancel()
 	})
 	s.goroutines.Go(s.readRequests)
+	if s.lane == replica.LaneRepair {
+		s.goroutines.Go(func() { s.socket.runLinkPacer(s.ctx, s.sender.network.options.Scheduler) })
+	}
 	_ = runTicks(s.ctx, s.runTick)
 	s.cancel()
 	s.goroutines.Wait()
@@ -174,9 +177,6 @@ func (s *server) runTick() error {
 	if s.inlineID.Swap(0) != 0 {
 		s.wasLastQuerySlow.Store(true)
 		s.goroutines.Go(s.readRequests)
-	}
-	if s.lane == replica.LaneRepair {
-		s.socket.limitLinkQueue(s.sender.network.options.Scheduler.HasReads())
 	}
 	err := s.checkSilence()
 	if s.silentTicks == 0 {

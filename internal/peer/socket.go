@@ -42,6 +42,9 @@ type socket struct {
 	// writeTimeout, unless zero, bounds each blocking flush.
 	writeTimeout time.Duration
 
+	// burstBytes, unless zero, is the most that the kernel may send at once.
+	burstBytes atomic.Int64
+
 	hasReceived, isReading atomic.Bool
 	// hasServerName means that the client's ClientHello had the members' server name.
 	hasServerName atomic.Bool
@@ -154,7 +157,9 @@ func (s *socket) writeSegment(ciphertext []byte, isByReference bool) (err error)
 		_ = s.SetWriteDeadline(time.Now().Add(s.writeTimeout))
 		defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
 	}
-	if s.writer != nil {
+	if s.burstBytes.Load() > 0 {
+		err = s.writeInBursts(s.output, ciphertext)
+	} else if s.writer != nil {
 		_, err = s.writer.WriteByReference(s.output, ciphertext, isByReference)
 	} else {
 		_, err = (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
@@ -168,7 +173,7 @@ func (s *socket) writeSegment(ciphertext []byte, isByReference bool) (err error)
 func (s *socket) tryFlush() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.raw != nil && len(s.output) > 0 {
+	if burstBytes := int(s.burstBytes.Load()); s.raw != nil && len(s.output) > 0 && (burstBytes == 0 || len(s.output) <= burstBytes) {
 		_ = s.raw.Write(s.writeOnce)
 	}
 	return len(s.output) == 0

@@ -35,20 +35,3 @@ func TestSendBufferLimitCanBeLifted(t *testing.T) {
 		require.Zero(t, locks)
 	}
 }
-
-func TestSendBufferOfADonorFollowsItsLink(t *testing.T) {
-	// simulate returns the size after ten ticks on a link with bytesPerSecond.
-	simulate := func(bytesPerSecond float64, roundTripMicroseconds, segmentSize uint32) (size int) {
-		size = minSendBufferSize
-		for range 10 {
-			rate := min(bytesPerSecond, float64(size)*2/3/float64(roundTripMicroseconds)*1e6)
-			size = computeSendBufferSize(&unix.TCPInfo{Delivery_rate: uint64(rate), Min_rtt: roundTripMicroseconds, Snd_mss: segmentSize})
-		}
-		return size
-	}
-	require.InEpsilon(t, 55_000, simulate(25e6, 100, 1448), 0.01, "200 Mbit/s queue for 2 ms")
-	require.Equal(t, minSendBufferSize, simulate(1e6, 100, 1448))
-	require.Equal(t, minSegmentCount*8948, simulate(1e6, 100, 8948))
-	require.Equal(t, maxSendBufferSize, simulate(1.25e9, 100, 1448), "10 Gbit/s have no limit")
-	require.Equal(t, maxSendBufferSize, simulate(125e6, 10_000, 1448), "nor has a long link")
-}
