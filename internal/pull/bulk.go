@@ -41,14 +41,15 @@ func (p *Pass) copyRange(ctx context.Context, missing comparison) error {
 	group, workContext := errgroup.WithContext(ctx)
 	chunks := make(chan record.VersionRange)
 	workerCount := max(workersPerDonor*len(donors), puller.getSmallStreamCount())
-	if p.getChunkSize() < maxChunkSize {
+	chunkSize := p.getChunkSize(missing.donor.Count)
+	if chunkSize < maxRangeFetchRecords {
 		workerCount = max(workerCount, p.puller.getStreamCount())
 	}
 	for index := range workerCount {
 		group.Go(func() error { return p.copyChunks(workContext, donors[index%len(donors)], index, chunks) })
 	}
 	var planned uint64
-	err := p.splitChunks(workContext, missing, func(chunk comparison) error {
+	err := p.splitChunks(workContext, missing, chunkSize, func(chunk comparison) error {
 		if planned == 0 {
 			if err := p.waitForWritesInFlight(workContext, missing); err != nil {
 				return err
@@ -107,15 +108,15 @@ func (p *Pass) selectBulkDonors() []int {
 	return donors
 }
 
-// getChunkSize returns about the most records that one worker takes at a time.
-func (p *Pass) getChunkSize() uint64 {
-	return uint64(p.estimateRecordCount(chunkBytes, minChunkSize, maxChunkSize))
+// getChunkSize returns about the most records that one worker takes at a time, in a range of recordCount.
+func (p *Pass) getChunkSize(recordCount uint64) uint64 {
+	sizeLimit := min(max(recordCount/minChunkCount, maxRangeFetchRecords), maxChunkSize)
+	return uint64(p.estimateRecordCount(chunkBytes, minChunkSize, int(sizeLimit)))
 }
 
 // splitChunks calls emit for each chunk of a range, from the newest to the
 // oldest, except for chunks that this member does not need.
-func (p *Pass) splitChunks(ctx context.Context, parent comparison, emit func(comparison) error) error {
-	chunkSize := p.getChunkSize()
+func (p *Pass) splitChunks(ctx context.Context, parent comparison, chunkSize uint64, emit func(comparison) error) error {
 	split := int(min(max(parent.donor.Count/(chunkSize/2), 4), 4*fanOut))
 	comparisons, err := p.compare(ctx, parent.span, split)
 	if err != nil {
@@ -126,7 +127,7 @@ func (p *Pass) splitChunks(ctx context.Context, parent comparison, emit func(com
 		switch {
 		case chunk.local.Count >= chunk.donor.Count:
 		case chunk.donor.Count > chunkSize:
-			err = p.splitChunks(ctx, chunk, emit)
+			err = p.splitChunks(ctx, chunk, chunkSize, emit)
 		case unsampledCount > 0 && chunk.local.Count == 0:
 			unsampledCount--
 			err = emit(chunk)

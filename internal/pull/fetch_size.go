@@ -6,6 +6,8 @@ const (
 	// long a client write waits behind repair.
 	fetchRecordLimit = 1024
 	fetchByteLimit   = 1 << 20
+	// A fast copy of a range fetches up to maxRangeFetchRecords, which share their seeks and their sync.
+	maxRangeFetchRecords, rangeFetchesPerSecond = 4096, 50
 	// Bodies with a mean size of largeBodyBytes go to body files, and add little to a commit.
 	largeBodyBytes      = 64 << 10
 	largeFetchByteLimit = 4 << 20
@@ -14,8 +16,10 @@ const (
 	fetchesPerSecond = 200
 
 	// A stream takes about chunkBytes of a bulk copy at a time, and groupBytes of listed keys.
-	chunkBytes, minChunkSize, maxChunkSize = 64 << 20, 128, 4096
+	chunkBytes, minChunkSize, maxChunkSize = 64 << 20, 128, 4 * maxRangeFetchRecords
 	groupBytes                             = 16 << 20
+	// A chunk has several fetches of small records only if minChunkCount chunks remain to spread over the donors.
+	minChunkCount = 64
 	// maxStreamCount streams keep several disks and cores busy, even with few donors.
 	maxStreamCount, streamBytesPerSecond = 24, 64 << 20
 	// A stream of small records waits for a fetch, its lookups and two commits in turn.
@@ -26,13 +30,15 @@ const (
 
 // getFetchLimits follows the last reply. The donor looks up every requested record, also those
 // beyond the byte limit.
-func (s *Session) getFetchLimits() (recordLimit int, byteLimit int64) {
-	meanBytes := s.lastMeanBodyBytes.Load()
+func (s *Session) getFetchLimits(isRange bool) (recordLimit int, byteLimit int64) {
+	meanBytes, rate, maxRecordCount := s.lastMeanBodyBytes.Load(), s.puller.getCatchUpRate(), int64(fetchRecordLimit)
 	byteLimit = fetchByteLimit
 	if meanBytes >= largeBodyBytes {
-		byteLimit = min(max(s.puller.getCatchUpRate().Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+		byteLimit = min(max(rate.Bytes/fetchesPerSecond, byteLimit), largeFetchByteLimit)
+	} else if isRange {
+		maxRecordCount = min(max(rate.Records/rangeFetchesPerSecond, maxRecordCount), maxRangeFetchRecords)
 	}
-	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), fetchRecordLimit)), byteLimit
+	return int(min(max(2*byteLimit/max(meanBytes, 1), minFetchRecordLimit), maxRecordCount)), byteLimit
 }
 
 // estimateRecordCount returns how many of the donor's objects have byteCount bytes, from low to high.

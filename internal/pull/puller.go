@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"plenum/internal/members"
+	"plenum/internal/record"
 	"plenum/internal/replica"
 	"plenum/internal/scheduler"
 )
@@ -30,6 +31,8 @@ type Puller struct {
 	target  Target
 	options Options
 	tracker tracker
+	// fetchWindows bound the fetches in flight to each donor.
+	fetchWindows [record.MaxMembers]scheduler.Window
 }
 
 // New returns a Puller that copies from the peers of cluster.Self to target. All peers are unreachable until SetPeer.

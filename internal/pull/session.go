@@ -101,7 +101,7 @@ func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	if s.IsStale() {
 		return nil, fmt.Errorf("member %s has a stale disk", s.puller.cluster.GetName(s.Member))
 	}
-	recordLimit, byteLimit := s.getFetchLimits()
+	recordLimit, byteLimit := s.getFetchLimits(request.Range != nil)
 	request.MaxBytes, request.Background = byteLimit, true
 	// The retry of a range is by key.
 	request.OmitsSharedBodies = (request.OmitsSharedBodies || request.Range != nil) && s.Status.ClusterVersion >= replica.Version5
@@ -110,11 +110,7 @@ func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	} else {
 		request.Keys = request.Keys[:min(len(request.Keys), recordLimit)]
 	}
-	// The timeout exceeds the longest delay by the donor's scheduler.
-	reply, err := callUnlessSlow(ctx, s.puller, s.Member, s.puller.options.CallTimeout/3,
-		func(ctx context.Context) (*replica.FetchReply, error) {
-			return CallDonor(ctx, s, replica.Replica.Fetch, &request)
-		})
+	reply, err := s.fetchInWindow(ctx, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +129,25 @@ func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	defer s.puller.trackPacedFetch(reply.Items)()
 	observeBacklog(s.puller.cluster.Scheduler, reply.Items)
 	return reply, s.puller.WaitForCatchUp(ctx, len(reply.Items), byteCount)
+}
+
+// fetchInWindow sends request once the donor's window has a slot.
+func (s *Session) fetchInWindow(ctx context.Context, request *replica.FetchRequest) (*replica.FetchReply, error) {
+	window := &s.puller.fetchWindows[s.Member]
+	if err := window.AcquireSlot(ctx); err != nil {
+		return nil, err
+	}
+	defer window.ReleaseSlot()
+	started := time.Now()
+	// The timeout exceeds the longest delay by the donor's scheduler.
+	reply, err := callUnlessSlow(ctx, s.puller, s.Member, s.puller.options.CallTimeout/3,
+		func(ctx context.Context) (*replica.FetchReply, error) {
+			return CallDonor(ctx, s, replica.Replica.Fetch, request)
+		})
+	if err == nil {
+		window.ObserveTransfer(time.Since(started))
+	}
+	return reply, err
 }
 
 func countBodyBytes(items []replica.Item) (byteCount int64) {

@@ -9,6 +9,9 @@ type ContentBuffers struct {
 	items   []Item
 }
 
+// minRecycledItems exceeds the replies to clients' reads.
+const minRecycledItems = 64
+
 var itemPool recycle.SlicePool[Item]
 
 // contentOwner is a reply with ContentBuffers.
@@ -33,6 +36,9 @@ func (c *ContentBuffers) AddBuffer(buffer *[]byte) *[]byte {
 
 // NewItems returns count zero items, which last until Release.
 func (c *ContentBuffers) NewItems(count int) []Item {
+	if count < minRecycledItems {
+		return make([]Item, count)
+	}
 	c.items = itemPool.Get(count)
 	return c.items
 }

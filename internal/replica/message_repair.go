@@ -231,7 +231,7 @@ type FetchReply struct {
 // Code implements wire.Message.
 func (r *FetchReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
-	wire.Slice(c, &r.Items)
+	wire.SliceIn(c, &r.Items, func(c *wire.Codec, item *Item) { item.Code(c) }, r.NewItems)
 	r.End.Code(c)
 }
 

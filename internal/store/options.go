@@ -53,7 +53,7 @@ type Options struct {
 	// at most 1/64 of the file system.
 	SegmentBytes int64
 	// MemTableBytes is the amount of index changes between flushes, which bounds
-	// the replay at Open. Default 64 MiB.
+	// the replay at Open. Large batches count half. Default 64 MiB.
 	MemTableBytes int64
 	// MaxInlineBytes is the largest body that is kept in the index. Default 256;
 	// a negative value keeps all bodies in segments.

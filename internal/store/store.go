@@ -161,7 +161,7 @@ func newStore(options Options, isOffline bool) *Store {
 	s.running = s.lifecycle.Context()
 	s.votingState.Store(&votingState{})
 	s.queue.ready, s.proposalBoundDue = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 1024))
+	s.committer.recentChanges = recycle.MakeTable[[4]recentChange](int(s.options.MemTableBytes / 512))
 	s.committer.pending, s.blobCheckDue = map[string]int{}, make(chan struct{}, 1)
 	s.offline, s.mountsMutex = isOffline, make(chan struct{}, 1)
 	s.tiles = tilecache.New(s.options.TileCacheBytes)

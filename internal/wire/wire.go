@@ -285,6 +285,11 @@ func (c *Codec) String(value *string) {
 // and no fewer bytes for any element than for the zero value. An empty slice
 // decodes as nil.
 func SliceFunc[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T)) {
+	SliceIn(c, slice, codeElement, func(count int) []T { return make([]T, count) })
+}
+
+// SliceIn is SliceFunc, and decodes into the zero values that allocate returns.
+func SliceIn[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T), allocate func(count int) []T) {
 	count := uint64(len(*slice))
 	Int(c, &count)
 	if c.decoding {
@@ -298,7 +303,7 @@ func SliceFunc[T any](c *Codec, slice *[]T, codeElement func(*Codec, *T)) {
 		if count > uint64(len(c.buffer)/minElementSize) {
 			c.Fail("slice of %d elements with %d bytes remaining", count, len(c.buffer))
 		} else if count > 0 {
-			*slice = make([]T, count)
+			*slice = allocate(int(count))
 		}
 	}
 	for index := 0; index < len(*slice) && c.err == nil; index++ {

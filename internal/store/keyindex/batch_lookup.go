@@ -36,7 +36,7 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 		return r.index.handleReadError(err)
 	}
 	defer iterator.Close()
-	var indexKey, upper []byte
+	var limit []byte
 	var e schema.Entry
 	task := r.newTask(len(keys))
 	defer task.End()
@@ -45,19 +45,18 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
 			runLength++
 		}
-		// The bound keeps a scan from stepping over the deletion markers behind the run.
-		indexKey = appendRecordKey(indexKey[:0], recordSpace, keys[order[0]])
-		upper = append(appendRecordKey(upper[:0], recordSpace, keys[order[runLength-1]]), 0)
-		iterator.SetBounds(indexKey, upper)
-		isScan := runLength >= minNeighborCount
-		if isScan {
-			iterator.First()
-		}
+		isScan, isFound, isAtNeighbor := runLength >= minNeighborCount, false, false
 		for _, index := range order[:runLength] {
 			task.CountRecord()
 			e = schema.Entry{}
-			e.Key, indexKey = keys[index], appendRecordKey(indexKey[:0], recordSpace, keys[index])
-			if isScan && advanceToKey(iterator, indexKey) || !isScan && iterator.SeekPrefixGE(indexKey) {
+			e.Key, limit = keys[index], append(appendRecordKey(limit[:0], recordSpace, keys[index]), 0)
+			if isScan {
+				isFound = advanceToKey(iterator, limit, isAtNeighbor)
+				isAtNeighbor = isAtNeighbor || isFound
+			} else {
+				isFound = iterator.SeekPrefixGE(limit[:len(limit)-1])
+			}
+			if isFound {
 				err = r.decode(bytes.Clone(iterator.Value()), &e)
 			}
 			if err := errors.Join(r.index.handleReadError(iterator.Error()), err); err != nil {
@@ -69,11 +68,19 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 	return nil
 }
 
-// advanceToKey moves iterator forward to the first key from indexKey on, and reports whether that is indexKey.
-func advanceToKey(iterator *pebble.Iterator, indexKey []byte) bool {
+// advanceToKey moves iterator forward to the key that has limit as its successor, and reports whether that exists. isAtNeighbor
+// means that iterator has found a key nearby. The limit keeps it from stepping over the deletion markers behind the key.
+//
+// A seek that finds nothing pauses at the next stored key. Pebble answers the seeks below that one with two
+// comparisons, so new keys cost one search for each gap between stored keys, across directories too.
+func advanceToKey(iterator *pebble.Iterator, limit []byte, isAtNeighbor bool) bool {
+	indexKey := limit[:len(limit)-1]
 	isBehind := func() bool { return iterator.Valid() && bytes.Compare(iterator.Key(), indexKey) < 0 }
-	if isBehind() && iterator.Next() && isBehind() {
-		iterator.SeekGE(indexKey)
+	if isAtNeighbor && (!iterator.Valid() || isBehind()) {
+		iterator.NextWithLimit(limit)
+	}
+	if !isAtNeighbor || isBehind() {
+		iterator.SeekGEWithLimit(indexKey, limit)
 	}
 	return iterator.Valid() && bytes.Equal(iterator.Key(), indexKey)
 }

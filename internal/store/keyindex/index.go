@@ -97,6 +97,7 @@ type Index struct {
 	scopes           scopeTable
 	gaps             gapTable
 	largeCache       largeCache
+	tableBounds      tableBounds
 	// searchedRun keeps its buffer between the calls of HideTombstones.
 	searchedRun tombstoneRun
 	// lostKeys is nil until a query needs it, and then notifies lostKeysDue.
@@ -106,8 +107,11 @@ type Index struct {
 	// Only writes use these. flushed is closed when the last flush that was started has finished.
 	prepared                               *update
 	longRuns                               []record.Version
+	digestChangeBuffer                     []digestChange
 	flushed                                <-chan struct{}
 	unflushedIndexBytes, unflushedLogBytes int64
+	// unflushedBulkBytes is the part of unflushedIndexBytes from batches of minBulkBatchKeys.
+	unflushedBulkBytes int64
 
 	// flushingBytes is the unflushedIndexBytes of the flushes in progress.
 	flushingBytes atomic.Int64
@@ -231,7 +235,7 @@ func (x *Index) Close() (err error) {
 func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
 		x.flushingBytes.Add(x.unflushedIndexBytes)
-		x.unflushedIndexBytes, x.unflushedLogBytes = 0, 0
+		x.unflushedIndexBytes, x.unflushedBulkBytes, x.unflushedLogBytes = 0, 0, 0
 		x.resizeBlockCache()
 		if x.flushed, err = x.db.AsyncFlush(); err == nil {
 			x.tables.BeginFlush(x.flushed)

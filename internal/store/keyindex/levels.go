@@ -35,13 +35,21 @@ const (
 	flushWriteCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
-// findTableSpan ends a table between the key spaces that are ordered by key and those that are ordered by version.
-// The compactions of the two can then run at the same time.
-func findTableSpan(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, _ error) {
-	if startKey[0] < tentativeSpace {
-		endKey = []byte{tentativeSpace}
+// Each compaction of level 0 rewrites the level below it. The batches of a catch-up or mass delete, which have at least
+// minBulkBatchKeys index keys, therefore fill a memtable of bulkFlushFactor times the size (journal/catch-up.md).
+const minBulkBatchKeys, bulkFlushFactor = 2000, 2
+
+// getBulkFlushFactor returns 1 unless the larger memtables leave half of the cache to the blocks.
+func (x *Index) getBulkFlushFactor() int64 {
+	if x.options.CacheBytes < 2*(maxMemTableCount+1)*bulkFlushFactor*x.options.MemTableBytes {
+		return 1
 	}
-	return policy, endKey, nil
+	return bulkFlushFactor
+}
+
+// getFlushCharge returns the unflushed bytes as they count toward Options.MemTableBytes.
+func (x *Index) getFlushCharge() int64 {
+	return x.unflushedIndexBytes - x.unflushedBulkBytes + x.unflushedBulkBytes/x.getBulkFlushFactor()
 }
 
 // isLevel0Full reports whether one more flush could exceed maxReadAmplification.

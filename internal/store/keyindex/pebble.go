@@ -42,7 +42,7 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 		LoadBlockSema:      fifo.NewSemaphore(maxBlockReads),
 		// The committer flushes before a memtable is full, and applies its own
 		// backpressure: a write stall in Pebble cannot be interrupted.
-		MemTableSize:                uint64(memTableBytes + memTableBytes/4),
+		MemTableSize:                uint64(x.getBulkFlushFactor() * (memTableBytes + memTableBytes/4)),
 		MemTableStopWritesThreshold: 1 << 16,
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionFileThreshold:   Level0FileThreshold,
@@ -53,7 +53,9 @@ func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Option
 		MaxManifestFileSize:         x.options.scaleToDisk(maxManifestBytes, minTablesPerDisk),
 		EventListener:               x.makeListener(),
 	}
-	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, findTableSpan
+	options.Experimental.LevelMultiplier, options.Experimental.SpanPolicyFunc = levelMultiplier, x.tableBounds.findTableSpan
+	// A compaction of three levels would rewrite the tables that tableBounds lets Pebble move.
+	options.Experimental.MultiLevelCompactionHeuristic = pebble.NoMultiLevel{}
 	options.Experimental.CompactionScheduler = scheduler
 	options.Experimental.EnableColumnarBlocks = func() bool { return true }
 	options.Experimental.FileCacheShards = int(min(int64(runtime.GOMAXPROCS(0)), 1+x.options.CacheBytes>>26))
@@ -97,8 +99,12 @@ func (x *Index) makeListener() *pebble.EventListener {
 			x.directory.AddUnflushedBytes(-x.flushingBytes.Swap(0))
 			flush.EndStep(nil) // Only a stopped store fails a flush.
 		},
-		CompactionBegin: func(pebble.CompactionInfo) { compaction.BeginStep() },
+		CompactionBegin: func(info pebble.CompactionInfo) {
+			x.tableBounds.beginCompaction(info)
+			compaction.BeginStep()
+		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
+			x.tableBounds.endCompaction(info)
 			if errors.Is(info.Err, pebble.ErrCancelledCompaction) {
 				info.Err = nil
 			} else if info.Err != nil {

@@ -16,6 +16,9 @@ import (
 // MinBatchLookups is the key count from which a prefetch shares an iterator.
 const MinBatchLookups = 8
 
+// minBulkLookups exceeds the batches of clients, whose keys may be cached.
+const minBulkLookups = 1024
+
 // Prefetch has entries that a caller looked up at or after a commit.
 type Prefetch struct {
 	Entries []schema.Entry
@@ -40,13 +43,26 @@ const maxPrefetchedLargeBytes = 1 << 20
 func (x *Index) PrefetchAbridged(keys []string) (Prefetch, error) {
 	p := Prefetch{Entries: entryPool.Get(len(keys)), Commit: x.overview.Load().Position.Commit}
 	var largeBytes int64
-	return p, x.LookUpAll(keys, func(index int, e *schema.Entry) {
+	lookUp := x.LookUpAll
+	if len(keys) >= minBulkLookups {
+		lookUp = x.lookUpBulk
+	}
+	return p, lookUp(keys, func(index int, e *schema.Entry) {
 		if p.Entries[index] = *e; isLarge(e.Blobs) {
 			if largeBytes += e.GetRecordSize(); largeBytes > maxPrefetchedLargeBytes {
 				p.Entries[index].Blobs, p.Entries[index].Metadata = abridgedBlobs, nil
 			}
 		}
 	})
+}
+
+// lookUpBulk is LookUpAll without the slot table, whose cache misses cost more than the lookups of new keys in a bulk copy.
+func (x *Index) lookUpBulk(keys []string, visit func(index int, e *schema.Entry)) error {
+	acceptCount := x.options.Bodies.GetAcceptCount()
+	if err := x.visitEntries(keys, visit); err != nil || x.options.Bodies.GetAcceptCount() == acceptCount {
+		return err
+	}
+	return x.LookUpAll(keys, visit)
 }
 
 // IsAbridged reports whether the entry at index lacks its blobs and metadata.

@@ -123,6 +123,8 @@ type update struct {
 	runChanges     map[record.Version]record.Digest
 	segmentChanges map[uint64]int64
 	bodyChanges    map[bodies.FileID]*usageChange
+	// digestChanges has the terms of runChanges, unless it is nil.
+	digestChanges []digestChange
 	// lastRun saves a search when consecutive versions share a run.
 	lastRun record.VersionRange
 	// lowestTombstone is the lowest version that the update adds to tombstoneSpace.
@@ -225,9 +227,9 @@ func (x *Index) Maintain() error {
 			return err
 		}
 	}
-	isFlushDue := x.unflushedIndexBytes >= x.options.MemTableBytes ||
+	isFlushDue := x.getFlushCharge() >= x.options.MemTableBytes ||
 		x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes
-	x.jobs.isNextFlushNear.Store(2*x.unflushedIndexBytes >= x.options.MemTableBytes ||
+	x.jobs.isNextFlushNear.Store(2*x.getFlushCharge() >= x.options.MemTableBytes ||
 		2*x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes)
 	if !isFlushDue || x.directory.IsReadOnly() {
 		return nil
@@ -272,6 +274,9 @@ func (x *Index) prepareUpdate(f *commitlog.Frame) *update {
 func (x *Index) prepareEntries(f *commitlog.Frame) *update {
 	u, changes := x.beginUpdate(), f.Changes
 	u.segmentChanges[f.Segment] = 0
+	if len(changes) >= x.options.RunLength {
+		u.digestChanges = slices.Grow(x.digestChangeBuffer, len(changes))
+	}
 	for _, index := range sortIndexesByKey(len(changes), func(index int) string { return changes[index].Next.Key }) {
 		if !changes[index].IsCopy {
 			u.writeEntry(&changes[index])
@@ -355,6 +360,9 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 		hash = record.Digest{}.Subtract(hash)
 	}
 	u.runChanges[u.lastRun.Start] = u.runChanges[u.lastRun.Start].Add(hash)
+	if u.digestChanges != nil {
+		u.digestChanges = append(u.digestChanges, digestChange{f.Version, hash})
+	}
 	return hash
 }
 
@@ -366,8 +374,11 @@ func (u *update) putRun(start record.Version, digest record.Digest) {
 // applyRunChanges updates the runs, merges short ones into their predecessors,
 // and returns the starts of those that must be split.
 func (u *update) applyRunChanges(runLength uint64) (longRuns []record.Version) {
+	if u.digestChanges != nil {
+		u.index.digestChangeBuffer = u.digestChanges[:0]
+	}
 	for _, start := range slices.SortedFunc(maps.Keys(u.runChanges), record.Version.Compare) {
-		_, digest := u.runs.findRange(start)
+		versions, digest := u.runs.findRange(start)
 		digest = digest.Add(u.runChanges[start])
 		if digest.Count <= runLength/4 && !start.IsZero() {
 			if before := u.runs.findBefore(start); digest.Count == 0 || before.Digest.Count+digest.Count <= runLength {
@@ -376,6 +387,9 @@ func (u *update) applyRunChanges(runLength uint64) (longRuns []record.Version) {
 				start, digest = before.Start, before.Digest.Add(digest)
 			}
 		} else if digest.Count > runLength+runLength/2 {
+			if u.splitRun(versions, digest, runLength) {
+				continue
+			}
 			longRuns = append(longRuns, start)
 		}
 		u.putRun(start, digest)
@@ -414,7 +428,9 @@ func (x *Index) writeBatch(batch *pebble.Batch, next *Overview) (err error) {
 	x.gaps.save(batch)
 	_ = batch.Set([]byte{positionSpace}, wire.Append(make([]byte, 0, 64), next), nil)
 	size := int64(batch.Len()) + memTableEntryOverhead*int64(batch.Count())
-	x.unflushedIndexBytes += size
+	if x.unflushedIndexBytes += size; batch.Count() >= minBulkBatchKeys {
+		x.unflushedBulkBytes += size
+	}
 	x.directory.AddUnflushedBytes(size)
 	x.publishMutex.Lock()
 	defer x.publishMutex.Unlock()
