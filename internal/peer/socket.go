@@ -157,11 +157,12 @@ func (s *socket) writeSegment(ciphertext []byte, isByReference bool) (err error)
 		_ = s.SetWriteDeadline(time.Now().Add(s.writeTimeout))
 		defer func() { _ = s.SetWriteDeadline(time.Time{}) }()
 	}
-	if s.burstBytes.Load() > 0 {
+	switch {
+	case s.burstBytes.Load() > 0:
 		err = s.writeInBursts(s.output, ciphertext)
-	} else if s.writer != nil {
+	case s.writer != nil:
 		_, err = s.writer.WriteByReference(s.output, ciphertext, isByReference)
-	} else {
+	default:
 		_, err = (&net.Buffers{s.output, ciphertext}).WriteTo(s.Conn)
 	}
 	s.output = s.output[:0]

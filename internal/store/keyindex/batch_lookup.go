@@ -45,11 +45,12 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 		for runLength < len(order) && areNeighbors(keys[order[runLength-1]], keys[order[runLength]]) {
 			runLength++
 		}
-		isScan, isFound, isAtNeighbor := runLength >= minNeighborCount, false, false
+		isScan, isAtNeighbor := runLength >= minNeighborCount, false
 		for _, index := range order[:runLength] {
 			task.CountRecord()
 			e = schema.Entry{}
 			e.Key, limit = keys[index], append(appendRecordKey(limit[:0], recordSpace, keys[index]), 0)
+			var isFound bool
 			if isScan {
 				isFound = advanceToKey(iterator, limit, isAtNeighbor)
 				isAtNeighbor = isAtNeighbor || isFound
