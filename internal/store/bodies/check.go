@@ -1,6 +1,7 @@
 package bodies
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -23,9 +24,10 @@ func (s *Set) listDisksWithMissingBodies() (disks []Disk) {
 	return disks
 }
 
-// expectation is a copy of a file's Usage.End.
+// expectation is a copy of a file's ID and Usage.End.
 type expectation struct {
 	file *file
+	id   FileID
 	end  int64
 }
 
@@ -70,7 +72,7 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	var expectations []expectation
 	expect := func(f *file) {
 		if f.disk == d && f.usage.LiveBytes > 0 {
-			expectations = append(expectations, expectation{f, f.usage.End})
+			expectations = append(expectations, expectation{f, f.id, f.usage.End})
 		}
 	}
 	changes := s.options.Watcher.TakeChanges(path)
@@ -89,14 +91,14 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 		}
 	}
 	s.mutex.RUnlock()
-	slices.SortFunc(expectations, func(a, b expectation) int { return compareFiles(a.file, b.file) })
+	slices.SortFunc(expectations, func(a, b expectation) int { return cmp.Compare(a.id, b.id) })
 	sizes, err := s.getFileSizes(path, expectations, recordProgress)
 	if err != nil {
 		s.options.Watcher.Invalidate(path)
 		return nil, err
 	}
-	for index, expected := range expectations {
-		size := sizes[index]
+	for _, index := range s.selectChangedFiles(expectations, sizes) {
+		expected, size := expectations[index], sizes[index]
 		truncation := Truncation{Disk: Disk{path, d, s.findDirectory(path)}, File: expected.file.id}
 		s.mutex.Lock()
 		if expected.file.isUnverified = expected.file.isUnverified && size >= 0; expected.file.isUnverified {
@@ -116,6 +118,18 @@ func (s *Set) checkFiles(d *disk, path string, recordProgress func()) (truncatio
 	return truncations, nil
 }
 
+// selectChangedFiles returns the indexes of expectations, except for the files that were intact and still have their size.
+func (s *Set) selectChangedFiles(expectations []expectation, sizes []int64) (indexes []int) {
+	for index, expected := range expectations {
+		s.mutex.RLock()
+		if sizes[index] < expected.end || expected.file.isMissing || expected.file.isUnverified {
+			indexes = append(indexes, index)
+		}
+		s.mutex.RUnlock()
+	}
+	return indexes
+}
+
 // getFileSizes returns the size of each expected file in the directory at path, or -1 if it does not exist.
 func (s *Set) getFileSizes(path string, expectations []expectation, recordProgress func()) ([]int64, error) {
 	var group errgroup.Group
@@ -123,7 +137,7 @@ func (s *Set) getFileSizes(path string, expectations []expectation, recordProgre
 	for first := range min(maxConcurrentStats, len(sizes)) {
 		group.Go(func() (err error) {
 			for index := first; index < len(sizes) && err == nil; index += maxConcurrentStats {
-				sizes[index], err = filesystem.GetFileSize(s.options.FS, s.getPath(path, expectations[index].file.id))
+				sizes[index], err = filesystem.GetFileSize(s.options.FS, s.getPath(path, expectations[index].id))
 				recordProgress()
 			}
 			return err

@@ -158,6 +158,7 @@ type Set struct {
 	mounts      []MountRecord
 	mountCount  int
 	files       map[FileID]*file
+	unusedFiles []file
 	// dirty has the files that may hold dead bytes, or whose Usage is not IsReclaimed yet.
 	dirty        map[FileID]*file
 	pendingBytes int64
@@ -253,11 +254,18 @@ func (s *Set) getDiskLocked(number uint32) *disk {
 	return d
 }
 
+// filesPerAllocation keeps the 470,000 files of 500 TB from being as many objects in each garbage collection.
+const filesPerAllocation = 64
+
 // getFileLocked returns a file, which it adds if necessary.
 func (s *Set) getFileLocked(id FileID) *file {
 	f := s.files[id]
 	if f == nil {
-		f = &file{id: id, disk: s.getDiskLocked(id.GetDiskNumber())}
+		if len(s.unusedFiles) == 0 {
+			s.unusedFiles = make([]file, filesPerAllocation)
+		}
+		f, s.unusedFiles = &s.unusedFiles[0], s.unusedFiles[1:]
+		f.id, f.disk = id, s.getDiskLocked(id.GetDiskNumber())
 		f.disk.lastSequence = max(f.disk.lastSequence, id.getSequence())
 		s.files[id] = f
 	}
