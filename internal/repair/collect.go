@@ -56,6 +56,8 @@ type collector struct {
 	// firstUnseen is at most each tombstone that no complete sweep has listed.
 	first       record.KeyVersion
 	firstUnseen record.Version
+	// lastUnseen has the last of those for each writer, or zero.
+	lastUnseen [record.MaxMembers]record.Version
 	// lastStarted is the last tombstone of the previous batch.
 	lastStarted record.Version
 	// listingTime is how long the last sweep has read the index.
@@ -193,26 +195,29 @@ func (c *collector) isOverwritten(tombstone record.KeyVersion) bool {
 	return tombstone.Key != "" && c.local.Lookup(tombstone.Key, &entry) == nil && tombstone.Version.Less(entry.Version)
 }
 
-// findSweepStart updates c.first. While purges advance that, no takeover is urgent, and a sweep lists only the new tombstones.
-func (c *collector) findSweepStart() (record.Version, error) {
-	c.firstUnseen = c.firstUnseen.Min(c.local.TakeLowestNewTombstone())
+// findSweepRange updates c.first. While purges advance that, no takeover is urgent, and a sweep lists only the
+// versions of this member's new tombstones. The range of a sweep of all tombstones ends at record.MaxVersion.
+func (c *collector) findSweepRange() (record.VersionRange, error) {
+	lowest, highest := c.local.TakeNewTombstones()
+	c.firstUnseen = c.firstUnseen.Min(lowest)
+	for writer := range highest {
+		c.lastUnseen[writer] = c.lastUnseen[writer].Max(highest[writer])
+	}
 	first := record.KeyVersion{Version: record.MaxVersion}
 	err := c.local.ScanTombstones(c.first.Version.Min(c.firstUnseen), 1, func(version record.Version, key []byte) {
 		first = record.KeyVersion{Key: string(key), Version: version}
 	})
 	if err != nil {
-		return record.Version{}, err
+		return record.VersionRange{}, err
 	}
 	previousFirst := c.first
 	c.first = first
-	if isStalled := !previousFirst.Version.Less(c.first.Version) || c.isOverwritten(previousFirst); isStalled && !time.Now().Before(c.nextFullSweep) {
-		return c.first.Version, nil
+	isStalled := !previousFirst.Version.Less(first.Version) || c.isOverwritten(previousFirst)
+	if isStalled && !time.Now().Before(c.nextFullSweep) || !first.Version.Less(c.firstUnseen) {
+		return record.VersionRange{Start: first.Version, End: record.MaxVersion}, nil
 	}
-	start := c.firstUnseen
-	if own := &c.writers[c.cluster.Self]; own.previousHighest.Less(own.highest) {
-		start = start.Min(own.previousHighest.Next())
-	}
-	return start.Max(c.first.Version), nil
+	own := &c.writers[c.cluster.Self]
+	return record.VersionRange{Start: own.previousHighest.Next().Max(first.Version), End: own.highest.Next()}, nil
 }
 
 // sweep starts the collection of each tombstone that is due. It reads only keys
@@ -234,12 +239,12 @@ func (c *collector) sweep(ctx context.Context) error {
 		})
 	}
 	var last, overdueEnd [record.MaxMembers]record.Version
-	start, err := c.findSweepStart()
+	versions, err := c.findSweepRange()
 	if err != nil {
 		return err
 	}
-	listsAll := start == c.first.Version
-	for more := true; more; {
+	start, listsAll := versions.Start, versions.End == record.MaxVersion
+	for more := start.Less(versions.End); more; {
 		// After an incomplete sweep, the next one finds the same tombstones new.
 		if ctx.Err() != nil || c.findBlocker() != "" {
 			return group.Wait()
@@ -260,7 +265,7 @@ func (c *collector) sweep(ctx context.Context) error {
 		if err != nil {
 			return errors.Join(err, group.Wait())
 		}
-		if more = listedCount == collectBatchSize; len(due) >= collectBatchSize {
+		if more = listedCount == collectBatchSize && start.Less(versions.End); len(due) >= collectBatchSize {
 			startBatch()
 		}
 	}
@@ -272,10 +277,11 @@ func (c *collector) sweep(ctx context.Context) error {
 	}
 	for writer := range c.writers {
 		if !listsAll {
-			last[writer] = last[writer].Max(c.writers[writer].highest)
+			last[writer] = c.lastUnseen[writer].Max(c.writers[writer].highest)
 		}
 		c.writers[writer].endSweep(last[writer], c.options.getCollectionTime())
 	}
+	clear(c.lastUnseen[:])
 	if err := group.Wait(); err != nil || refusedCount.Load() == 0 {
 		return err
 	}

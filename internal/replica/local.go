@@ -160,9 +160,9 @@ type LocalMaintenance interface {
 	// ScanTombstones visits up to limit tombstones from version start on, in version order. key is
 	// valid only during the visit, which must not wait for other members or for a commit.
 	ScanTombstones(start record.Version, limit int, visit func(version record.Version, key []byte)) error
-	// TakeLowestNewTombstone returns the lowest version of the tombstones that have become visible since its
-	// last call, or record.MaxVersion. The first call returns the zero Version.
-	TakeLowestNewTombstone() record.Version
+	// TakeNewTombstones describes the tombstones that have become visible since its last call. lowest is record.MaxVersion
+	// if there is none, and the zero Version in the first call. highest is by the member that wrote them.
+	TakeNewTombstones() (lowest record.Version, highest [record.MaxMembers]record.Version)
 	// ScrubNext verifies the next stretch of stored content or index digests,
 	// about maxBytes long, and records or corrects what it finds wrong. The
 	// position survives a restart.

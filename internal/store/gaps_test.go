@@ -83,14 +83,19 @@ func TestListingSkipsTheDeletionMarkersOfPurgedGaps(t *testing.T) {
 	})
 }
 
-func TestTakeLowestNewTombstone(t *testing.T) {
+func TestTakeNewTombstones(t *testing.T) {
 	runStoreTest(t, Options{}, func(t *testing.T, h *harness) {
-		require.Zero(t, h.TakeLowestNewTombstone())
-		h.apply(makeTombstone("oa", 30), makeObject("ob", 10, 1))
+		requireNewTombstones := func(expectedLowest, expectedHighest record.Version) {
+			lowest, highest := h.TakeNewTombstones()
+			require.Equal(t, expectedLowest, lowest)
+			require.Equal(t, [record.MaxMembers]record.Version{expectedHighest}, highest)
+		}
+		requireNewTombstones(record.Version{}, record.Version{})
+		h.apply(makeTombstone("oa", 30), makeObject("ob", 10, 1), makeObject("od", 40, 1))
 		h.apply(makeTombstone("oc", 20))
-		require.Equal(t, makeVersion(20), h.TakeLowestNewTombstone())
+		requireNewTombstones(makeVersion(20), makeVersion(30))
 		h.purge(makeTombstone("oc", 20))
-		require.Equal(t, record.MaxVersion, h.TakeLowestNewTombstone())
+		requireNewTombstones(record.MaxVersion, record.Version{})
 	})
 }
 

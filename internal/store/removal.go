@@ -91,5 +91,7 @@ func (s *Store) ScanTombstones(start record.Version, limit int, visit func(versi
 	return s.index.ScanTombstones(start, limit, visit)
 }
 
-// TakeLowestNewTombstone implements replica.LocalMaintenance.
-func (s *Store) TakeLowestNewTombstone() record.Version { return s.index.TakeLowestNewTombstone() }
+// TakeNewTombstones implements replica.LocalMaintenance.
+func (s *Store) TakeNewTombstones() (lowest record.Version, highest [record.MaxMembers]record.Version) {
+	return s.index.TakeNewTombstones()
+}

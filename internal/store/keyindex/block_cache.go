@@ -27,5 +27,5 @@ func (x *Index) resizeBlockCache() {
 	if x.blockCache.releaseReservation != nil {
 		x.blockCache.releaseReservation()
 	}
-	x.blockCache.releaseReservation = x.blockCache.Reserve(int(max(x.options.CacheBytes-usableBytes, 0)))
+	x.blockCache.releaseReservation = x.blockCache.Reserve(int(max(x.options.CacheBytes-usableBytes, x.tables.GetLoadedBytes())))
 }

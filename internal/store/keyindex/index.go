@@ -82,12 +82,11 @@ type Index struct {
 	overlay *pebble.Batch
 	// publishMutex makes a write and the change of overview one step for
 	// TakeSnapshot. Lookups do not take it.
-	publishMutex sync.Mutex
-	// lowestNewTombstone is guarded by publishMutex.
-	lowestNewTombstone record.Version
-	overview           atomic.Pointer[Overview]
-	hasOrigin          atomic.Bool
-	slots              slotTable
+	publishMutex  sync.Mutex
+	newTombstones newTombstones
+	overview      atomic.Pointer[Overview]
+	hasOrigin     atomic.Bool
+	slots         slotTable
 	// slotFileLock admits one user of the slot file, and guards the next two fields.
 	// slotFileSegment is the first segment that the file needs, or 0 without a usable file.
 	slotFileLock     chan struct{}

@@ -127,8 +127,6 @@ type update struct {
 	digestChanges []digestChange
 	// lastRun saves a search when consecutive versions share a run.
 	lastRun record.VersionRange
-	// lowestTombstone is the lowest version that the update adds to tombstoneSpace.
-	lowestTombstone record.Version
 }
 
 // keyWriter may modify key.
@@ -141,7 +139,7 @@ func (x *Index) beginUpdate() *update {
 	batch := x.db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxReusedBatchBytes))
 	return &update{
 		Overview: *x.overview.Load(), index: x, batch: batch, writer: batch, bodyChanges: map[bodies.FileID]*usageChange{},
-		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{}, lowestTombstone: record.MaxVersion,
+		runChanges: map[record.Version]record.Digest{}, segmentChanges: map[uint64]int64{},
 	}
 }
 
@@ -190,7 +188,7 @@ func (x *Index) Publish(f *commitlog.Frame, position commitlog.Position) error {
 	x.addLostKeys(f.Changes)
 	x.slots.finishChanges(x.overview.Load())
 	x.gaps.finishChanges()
-	x.noteNewTombstones(u.lowestTombstone)
+	x.newTombstones.addChanges(f.Changes)
 	return nil
 }
 
@@ -203,20 +201,6 @@ func (x *Index) beginChanges(changes []schema.Change) {
 	}
 	x.slots.beginChanges()
 	x.gaps.beginChanges(changes)
-}
-
-func (x *Index) noteNewTombstones(lowest record.Version) {
-	x.publishMutex.Lock()
-	defer x.publishMutex.Unlock()
-	x.lowestNewTombstone = x.lowestNewTombstone.Min(lowest)
-}
-
-// TakeLowestNewTombstone implements replica.LocalMaintenance.
-func (x *Index) TakeLowestNewTombstone() (lowest record.Version) {
-	x.publishMutex.Lock()
-	defer x.publishMutex.Unlock()
-	lowest, x.lowestNewTombstone = x.lowestNewTombstone, record.MaxVersion
-	return lowest
 }
 
 // Maintain splits the runs that the last Publish has made too long, and starts a flush if
@@ -344,9 +328,6 @@ func (u *update) addVersion(key string, f *schema.Summary, sign int64, lineage *
 		u.write(sign, appendVersionKey(u.key, versionSpace, f.Version, key), nil)
 	}
 	if f.Tombstone {
-		if sign > 0 {
-			u.lowestTombstone = u.lowestTombstone.Min(f.Version)
-		}
 		if u.value = u.value[:0]; lineage != nil {
 			u.value = wire.Append(u.value, lineage)
 		}
