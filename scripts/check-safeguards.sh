@@ -335,6 +335,8 @@ check_safeguard quarantine internal/repair/stale.go \
 	'r.quarantineRecords(ctx, undecided)' 'r.local.Drop(undecided)'
 check_safeguard recovering-vote internal/store/promise.go \
 	't.group.number) && t.voting' 't.group.number)'
+check_safeguard unflushed-lookup internal/store/tablelookup/finder.go \
+	'changes[len(changes)-1].add(keyHash)' '_ = changes'
 
 # Listings and expiry
 check_safeguard hide-only-committed internal/quorum/tombstones.go \
