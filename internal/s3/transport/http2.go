@@ -130,6 +130,7 @@ func (c *http2Call) serveStream() error {
 	defer h.streamCount.Add(-1)
 	defer connection.streamCount.Add(-1)
 	if otherCount > 0 && freeCount < -maxRefusedStreamCount {
+		c.stream.reset(http2.ErrCodeRefusedStream) // This code lets a client repeat any request.
 		return ErrLimit
 	}
 	c.begin(connection.socket)

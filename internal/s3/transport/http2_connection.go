@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +23,11 @@ const (
 	initialHeaderTableBytes = 4096
 )
 
-// goAwayLingerDuration lets a client read the final GOAWAY, because closing with unread input resets the connection.
+// goAwayLingerDuration is the time without input after which a client that has received the final GOAWAY is disconnected.
 const goAwayLingerDuration = time.Second
+
+// finalControlBytes exceeds the encrypted GOAWAY frames, for which a shutdown must not wait if their client has vanished.
+const finalControlBytes = 128
 
 // http2Connection reads the frames of a client on one goroutine, which never waits for anything else. So each frame has
 // taken effect before the next is read. Package http2 parses and validates them. The handlers write their own frames.
@@ -53,7 +57,9 @@ type http2Connection struct {
 	sendWindow, initialSendWindow int64
 	// isGoingAway means that the final GOAWAY is queued or sent.
 	isGoingAway bool
-	pingCount   uint64
+	// hasStoppedReading means that readFrames has returned.
+	hasStoppedReading bool
+	pingCount         uint64
 
 	// pongs counts the acknowledged PINGs.
 	pongs *progress
@@ -100,18 +106,37 @@ func (c *http2Connection) serve() {
 	if isProtocolError {
 		_ = c.output.control.WriteGoAway(c.lastStreamID, http2.ErrCode(code), nil)
 	}
-	c.isGoingAway = true
+	c.isGoingAway, c.hasStoppedReading = true, true
 	for _, stream := range c.streams {
 		stream.abandon()
 	}
 	c.idleTimer.Stop()
 	c.mutex.Unlock()
 	c.pongs.end()
-	if isProtocolError {
-		_ = c.socket.SetReadDeadline(time.Now().Add(goAwayLingerDuration)) // Read fails too on a closed socket.
-		_, _ = io.Copy(io.Discard, c.encrypted)
+	if isProtocolError || errors.Is(err, os.ErrDeadlineExceeded) {
+		c.delayClose()
 	}
 	c.encrypted.Close()
+}
+
+// delayClose discards input until the client has received all output, and has closed or sends nothing. A download causes
+// WINDOW_UPDATE frames, and the kernel answers input for a closed socket with a reset that discards the unsent output.
+func (c *http2Connection) delayClose() {
+	server := c.server.server
+	for stall := (stallDetector{}); ; {
+		_ = c.socket.SetReadDeadline(time.Now().Add(goAwayLingerDuration)) // Read fails too on a closed socket.
+		inputBytes, err := io.Copy(io.Discard, c.encrypted)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || inputBytes == 0 && c.socket.isOutputAcknowledged(finalControlBytes) {
+			return
+		}
+		_, acknowledgedBytes := c.socket.getTraffic()
+		stalledCount := stall.countStalledChecks(acknowledgedBytes)
+		if time.Duration(stalledCount)*goAwayLingerDuration >= server.options.TransferTimeout {
+			return
+		} else if stalledCount == 0 {
+			server.recordProgress()
+		}
+	}
 }
 
 func (c *http2Connection) readFrames() error {
@@ -376,9 +401,10 @@ func (c *http2Connection) goAwayLocked() {
 	}
 }
 
+// closeIfFinished ends readFrames.
 func (c *http2Connection) closeIfFinished() {
-	if c.isGoingAway && c.handlerCount == 0 {
-		_ = c.socket.SetReadDeadline(time.Now().Add(goAwayLingerDuration)) // Read fails too on a closed socket.
+	if c.isGoingAway && c.handlerCount == 0 && !c.hasStoppedReading {
+		_ = c.socket.SetReadDeadline(time.Now()) // Read fails too on a closed socket.
 	}
 }
 

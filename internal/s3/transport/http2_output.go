@@ -100,13 +100,13 @@ func isConnectionHeader(name string) bool {
 	return name == "connection" || name == "keep-alive" || name == "proxy-connection" || name == "transfer-encoding" || name == "upgrade"
 }
 
-// writeHeaders leaves out the fields for which a client would refuse the response.
+// writeHeaders leaves out the fields, and the outer whitespace of values, for which a client would refuse the response.
 func (o *http2Output) writeHeaders(batch *bufio.Writer, streamID uint32, headers sigv4.Fields, endsStream bool) {
 	o.headerBlock.Reset()
 	for index, header := range headers {
 		name := strings.ToLower(header.Name)
 		if index == 0 || httpguts.ValidHeaderFieldName(name) && !isConnectionHeader(name) && httpguts.ValidHeaderFieldValue(header.Value) {
-			_ = o.encoder.WriteField(hpack.HeaderField{Name: name, Value: header.Value}) // A bytes.Buffer never fails.
+			_ = o.encoder.WriteField(hpack.HeaderField{Name: name, Value: strings.Trim(header.Value, " \t")}) // A bytes.Buffer never fails.
 		}
 	}
 	kind, flags := http2.FrameHeaders, http2.Flags(0)

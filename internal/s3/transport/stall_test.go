@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -57,7 +58,7 @@ func TestStreamsBeyondTheWaitingRefusalsAreReset(t *testing.T) {
 	defer s.http2.streamCount.Add(-maxStreamCount - maxRefusedStreamCount)
 	c.sendRequest()
 	require.NoError(t, c.SetReadDeadline(time.Now().Add(30*time.Second)))
-	c.receiveFrame(frameReset)
+	require.EqualValues(t, http2.ErrCodeRefusedStream, binary.BigEndian.Uint32(c.receiveFrame(frameReset)))
 }
 
 // requestDownload sends a GET over HTTP/1.1. headers has whole lines.
