@@ -78,6 +78,7 @@ type Server struct {
 	verifier       sigv4.Verifier
 	tokens         *tokenSigner
 	budget         *admission.Budget
+	sampler        *admission.ProcessSampler
 	transport      *transport.Server
 	draining       atomic.Bool
 	unavailableLog rate.Sometimes
@@ -105,6 +106,10 @@ func NewServer(objects *catalog.Catalog, options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.sampler, err = admission.NewProcessSampler(); err != nil {
+		return nil, err
+	}
+	s.budget.Sampler = s.sampler
 	return s, nil
 }
 
@@ -121,6 +126,7 @@ func (s *Server) BeginDrain() { s.draining.Store(true) }
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.BeginDrain()
 	defer s.budget.Close()
+	defer s.sampler.Close()
 	return s.transport.Shutdown(ctx)
 }
 

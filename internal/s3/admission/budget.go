@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -85,14 +86,21 @@ type Budget struct {
 	// ObserveOverload is called for each read of a tile that has waited for overloadDelay, so that other work can stop
 	// before a viewer is refused. It must be set before the first request.
 	ObserveOverload func()
+	// Sampler, unless nil, enables the limit on reads that saturate the CPUs. It must be set before the first request.
+	Sampler Sampler
 
 	spool         spool
 	capacityBytes int64
+	// arrivedReadCount has yet to be added to excessReads.
+	arrivedReadCount atomic.Int64
 
 	mutex         sync.Mutex
 	freeBytes     int64
 	usedBytes     [classCount]int64
 	reads, writes window
+	readLimit     readLimit
+	// excessReads is the recent arrivals of reads, minus those that would keep the writes within their share.
+	excessReads decayingSum
 	// queues have the *waiter of each class in order of arrival.
 	queues      [classCount]list.List
 	waiterCount int

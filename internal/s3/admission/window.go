@@ -18,7 +18,9 @@ const (
 	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// writeWindowDivisor reduces the window of writes while the mean read takes over windowDuration/slowReadDivisor.
+	// Writes are within their share while minReadsPerWrite reads arrive for each, and again for each writeWeightBytes of a body.
+	minReadsPerWrite, writeWeightBytes = 4, 2 << 20
+	// Beyond it, writeWindowDivisor reduces their window while the mean read takes over windowDuration/slowReadDivisor.
 	writeWindowDivisor, slowReadDivisor = 8, 4
 
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
@@ -31,34 +33,51 @@ const (
 // refused. Whichever resource is the bottleneck, the work in progress takes it about windowDuration. While requests
 // are much faster than that, a full window doubles with each round trip.
 type window struct {
-	activeBytes int64
-	// completedBytes decays exponentially with the time constant windowDuration, and was last updated at updateTime.
-	completedBytes float64
-	updateTime     time.Time
+	activeBytes    int64
+	completedBytes decayingSum
 }
 
-func (w *window) addCompleted(workBytes int64) {
+// decayingSum decays exponentially with the time constant windowDuration.
+type decayingSum struct {
+	value      float64
+	updateTime time.Time
+}
+
+// add returns the new sum.
+func (s *decayingSum) add(increment float64) float64 {
 	now := time.Now()
-	decay := math.Exp(-float64(now.Sub(w.updateTime)) / float64(windowDuration))
-	w.completedBytes, w.updateTime = w.completedBytes*decay+float64(workBytes), now
+	s.value, s.updateTime = s.value*math.Exp(-float64(now.Sub(s.updateTime))/float64(windowDuration))+increment, now
+	return s.value
 }
 
 // isWithin reports whether the work in progress is at most 1/divisor of baseBytes plus the recently completed work.
 func (w *window) isWithin(divisor, baseBytes int64) bool {
 	excessBytes := w.activeBytes*divisor - baseBytes
-	if excessBytes <= 0 {
-		return true
-	}
-	w.addCompleted(0)
-	return float64(excessBytes) <= w.completedBytes
+	return excessBytes <= 0 || float64(excessBytes) <= w.completedBytes.add(0)
 }
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	if class == classNewWrite && !b.reads.isWithin(slowReadDivisor, 0) {
+	switch {
+	case class == classNewRead:
+		return b.isBelowReadLimit() && b.reads.isWithin(1, minWindowBytes)
+	case b.areWritesWithinShare() || b.reads.isWithin(slowReadDivisor, 0):
+		return b.writes.isWithin(1, minWindowBytes)
+	default:
 		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
-	return b.getWindow(class).isWithin(1, minWindowBytes)
+}
+
+// areWritesWithinShare decides whether reads yield to writes, or writes to reads. It requires the mutex.
+func (b *Budget) areWritesWithinShare() bool {
+	return b.excessReads.add(float64(b.arrivedReadCount.Swap(0))) >= 0
+}
+
+// countWrite records the arrival of a write. A blob counts as the largest tile, because the scheduler paces it.
+func (b *Budget) countWrite(bodyBytes int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.excessReads.add(float64(b.arrivedReadCount.Swap(0)) - minReadsPerWrite*(1+float64(min(bodyBytes, minWindowBytes))/writeWeightBytes))
 }
 
 // getWindow returns nil for a class that memory limits.
@@ -78,8 +97,10 @@ func (b *Budget) getWindow(class Class) *window {
 func (r *Reservation) Admit(ctx context.Context, class Class, bodyBytes int64) (err error) {
 	switch class {
 	case ClassRead:
+		r.budget.arrivedReadCount.Add(1)
 		err = r.Reserve(ctx, classNewRead, requestWorkBytes)
 	case ClassWrite:
+		r.budget.countWrite(bodyBytes)
 		err = r.Reserve(ctx, classNewWrite, requestWorkBytes+min(bodyBytes, maxArrivingBytes))
 	case ClassLargeWrite:
 		class = ClassWrite // It enters its own class once it is authorized.
@@ -138,7 +159,10 @@ func (r *Reservation) endArrival(bodyBytes int64) {
 // FinishWork removes r from its window. It may be repeated.
 func (r *Reservation) FinishWork() {
 	r.budget.updateWork(r.work, func() {
-		r.work.window.addCompleted(r.work.bytes)
+		r.work.window.completedBytes.add(float64(r.work.bytes))
+		if r.work.window == &r.budget.reads {
+			r.budget.readLimit.finishedCount++
+		}
 		r.work.resize(0)
 		r.work = nil
 	})

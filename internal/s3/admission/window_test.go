@@ -20,6 +20,8 @@ type workload struct {
 	downloadBytes int64
 	// A request receives its body for arrivalTime, occupies the node's resource for cost, and then waits for latency.
 	arrivalTime, cost, latency time.Duration
+	// extraStepCount is how many more times a request queues for the resource, for equal parts of cost.
+	extraStepCount int
 
 	servedCount, refusedCount  int
 	maxDuration, totalDuration time.Duration
@@ -34,6 +36,17 @@ type simulatedNode struct {
 
 	mutex     sync.Mutex
 	busyUntil time.Time
+	// totalCost is the work that the resource has received.
+	totalCost time.Duration
+}
+
+// occupyResource returns the time until the resource has finished cost and all earlier work.
+func (n *simulatedNode) occupyResource(cost time.Duration) time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delay := max(time.Until(n.busyUntil), 0) + cost
+	n.busyUntil, n.totalCost = time.Now().Add(delay), n.totalCost+cost
+	return delay
 }
 
 // simulateNode returns the virtual time until the clients that start creates have finished.
@@ -45,6 +58,7 @@ func simulateNode(t *testing.T, start func(*simulatedNode)) (n *simulatedNode, d
 		start(n)
 		n.clients.Wait()
 		duration = time.Since(startTime)
+		time.Sleep(time.Second) // The sampling ends.
 		require.Zero(t, n.budget.reads.activeBytes)
 		require.Zero(t, n.budget.writes.activeBytes)
 	})
@@ -80,11 +94,10 @@ func (n *simulatedNode) runRequest(w *workload) error {
 		_, err := upload.Read(bodyBuffer)
 		assert.ErrorIs(n.t, err, io.EOF)
 	}
-	n.mutex.Lock()
-	delay := max(time.Until(n.busyUntil), 0) + w.cost
-	n.busyUntil = time.Now().Add(delay)
-	n.mutex.Unlock()
-	time.Sleep(delay + w.latency)
+	for range 1 + w.extraStepCount {
+		time.Sleep(n.occupyResource(w.cost / time.Duration(1+w.extraStepCount)))
+	}
+	time.Sleep(w.latency)
 	return nil
 }
 

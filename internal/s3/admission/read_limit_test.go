@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// simulateCPU is simulateNode with a resource that is the CPU of the process.
+func simulateCPU(t *testing.T, start func(*simulatedNode)) time.Duration {
+	_, duration := simulateNode(t, func(n *simulatedNode) {
+		n.budget.Sampler = n
+		start(n)
+	})
+	return duration
+}
+
+func (n *simulatedNode) MeasureSchedulingDelay() time.Duration {
+	delay := n.occupyResource(0)
+	time.Sleep(delay)
+	return delay
+}
+
+func (n *simulatedNode) GetCPUTime() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.totalCost - max(time.Until(n.busyUntil), 0)
+}
+
+func TestOverloadedReadEndsAfterOneSecond(t *testing.T) {
+	for _, factor := range []time.Duration{2, 10} {
+		reads := workload{class: ClassRead, cost: 2 * time.Millisecond}
+		duration := simulateCPU(t, func(n *simulatedNode) { n.startOpenLoop(&reads, reads.cost/factor) })
+		require.Positive(t, reads.refusedCount)
+		require.Less(t, reads.maxDuration, 1100*time.Millisecond)
+		require.Greater(t, reads.servedCount, int(duration/reads.cost)*9/10)
+	}
+}
+
+// The writes need 70% of the CPU time, and the reads would need ten times the remainder.
+func TestOverloadOfReadsRefusesNoWrite(t *testing.T) {
+	reads := workload{class: ClassRead, cost: 150 * time.Microsecond, extraStepCount: 1}
+	writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 3500 * time.Microsecond, extraStepCount: 6}
+	simulateCPU(t, func(n *simulatedNode) {
+		n.startOpenLoop(&reads, reads.cost/3)
+		n.startOpenLoop(&writes, writes.cost*10/7)
+	})
+	require.Zero(t, writes.refusedCount)
+	require.Less(t, writes.maxDuration, time.Second)
+	require.Less(t, reads.maxDuration, 1200*time.Millisecond)
+	require.Greater(t, reads.servedCount, int(loadDuration/reads.cost)*3/10)
+}
+
+func TestOverloadOfOtherRequestsRefusesNoRead(t *testing.T) {
+	for name, start := range map[string]func(*simulatedNode){
+		"writes": func(n *simulatedNode) {
+			n.startOpenLoop(&workload{class: ClassWrite, bodyBytes: 333_000, cost: 3 * time.Millisecond}, time.Millisecond)
+		},
+		"large writes": func(n *simulatedNode) {
+			n.startOpenLoop(&workload{class: ClassWrite, bodyBytes: 8 << 20, cost: 30 * time.Millisecond}, 10*time.Millisecond)
+		},
+		"listings": func(n *simulatedNode) {
+			n.startClosedLoop(&workload{class: ClassOther, cost: 2 * time.Millisecond}, 100, 25)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reads := workload{class: ClassRead, cost: 200 * time.Microsecond}
+			simulateCPU(t, func(n *simulatedNode) {
+				n.startOpenLoop(&reads, time.Millisecond)
+				start(n)
+			})
+			require.Zero(t, reads.refusedCount)
+		})
+	}
+}
+
+func TestReadsKeepAMinimumRateBesideUnlimitedWork(t *testing.T) {
+	reads := workload{class: ClassRead, cost: 200 * time.Microsecond}
+	simulateCPU(t, func(n *simulatedNode) {
+		n.startOpenLoop(&reads, maxCPUTimePerRead*3/2)
+		n.clients.Go(func() {
+			for range 25 {
+				time.Sleep(n.occupyResource(loadDuration / 25))
+			}
+		})
+	})
+	require.Zero(t, reads.refusedCount)
+}
+
+func TestSlowReadsAreServedAfterABurstOfCPUWork(t *testing.T) {
+	reads := workload{class: ClassRead, cost: 100 * time.Microsecond, latency: 100 * time.Millisecond}
+	simulateCPU(t, func(n *simulatedNode) {
+		n.startOpenLoop(&reads, reads.cost*2)
+		time.Sleep(2 * time.Second)
+		n.occupyResource(300 * time.Millisecond)
+	})
+	require.Zero(t, reads.refusedCount)
+}
+
+// starvedSampler is a process that waits for its CPU behind other processes.
+type starvedSampler struct{}
+
+func (starvedSampler) GetCPUTime() time.Duration { return 0 }
+
+func (starvedSampler) MeasureSchedulingDelay() time.Duration {
+	time.Sleep(2 * maxSchedulingDelay)
+	return 2 * maxSchedulingDelay
+}
+
+func TestDelayByOtherProcessesRefusesNoRead(t *testing.T) {
+	reads := workload{class: ClassRead, latency: 200 * time.Millisecond}
+	simulateNode(t, func(n *simulatedNode) {
+		n.budget.Sampler = starvedSampler{}
+		n.startOpenLoop(&reads, time.Millisecond)
+	})
+	require.Zero(t, reads.refusedCount)
+}
