@@ -62,7 +62,9 @@ func (b *Budget) sampleLoad() {
 
 		b.mutex.Lock()
 		count := b.countActiveReads()
-		isCongested := delay > maxSchedulingDelay && cpuTime >= minBusyCPUTime && b.areWritesWithinShare()
+		// A few reads are no overload, unless writes queue because of them.
+		isOverloaded := float64(count) >= min(b.readLimit.maxCount, minWindowBytes/requestWorkBytes) || b.queues[classNewWrite].Len() > 0
+		isCongested := delay > maxSchedulingDelay && cpuTime >= minBusyCPUTime && isOverloaded && b.areWritesWithinShare()
 		b.readLimit.addSample(time.Since(startTime), cpuTime, count, isCongested)
 		isSampling = count >= minReadLimit || b.queues[classNewRead].Len() > 0
 		b.readLimit.isSampling = isSampling
@@ -80,8 +82,7 @@ func (l *readLimit) addSample(duration, cpuTime time.Duration, activeCount int64
 	case excessCount < 0:
 		exponent, l.congestionTime = exponent*guaranteedGrowth, time.Now()
 	default:
-		// One congested sample leaves at least half of the smallest window.
-		l.maxCount = min(l.maxCount, float64(max(activeCount, minWindowBytes/requestWorkBytes)))
+		l.maxCount = min(l.maxCount, float64(activeCount))
 		exponent, l.congestionTime = -exponent, time.Now()
 	}
 	l.maxCount = max(l.maxCount*math.Exp(min(max(exponent, -math.Ln2), math.Ln2)), minReadLimit)

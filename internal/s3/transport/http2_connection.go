@@ -26,8 +26,8 @@ const (
 // goAwayLingerDuration is the time without input after which a client that has received the final GOAWAY is disconnected.
 const goAwayLingerDuration = time.Second
 
-// finalControlBytes exceeds the encrypted GOAWAY frames, for which a shutdown must not wait if their client has vanished.
-const finalControlBytes = 128
+// finalControlBytes exceeds a few encrypted PING and GOAWAY frames, for which a shutdown must not wait if their client has vanished.
+const finalControlBytes = 512
 
 // http2Connection reads the frames of a client on one goroutine, which never waits for anything else. So each frame has
 // taken effect before the next is read. Package http2 parses and validates them. The handlers write their own frames.
