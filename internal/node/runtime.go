@@ -18,7 +18,7 @@ const (
 	minGCPercent = 75
 	// A collection scans the stack of every connection's goroutine, and with 1,300 of them delays the requests of
 	// about 20 ms. Each goroutine beyond those of an idle node therefore allows garbagePerGoroutine, up to
-	// 1/garbageLimitDivisor of memory_limit. See journal/garbage-collection.md.
+	// 1/garbageLimitDivisor of memory_limit, and up to a heap of half of it. See journal/garbage-collection.md.
 	idleGoroutineCount  = 384
 	garbagePerGoroutine = 1 << 20
 	garbageLimitDivisor = 3
@@ -31,7 +31,7 @@ var version string
 
 // computeGCPercent returns GOGC for a process with goroutineCount and liveBytes.
 func computeGCPercent(goroutineCount int, liveBytes uint64, memoryLimit int64) int {
-	garbageBytes := min(int64(goroutineCount-idleGoroutineCount)*garbagePerGoroutine, memoryLimit/garbageLimitDivisor)
+	garbageBytes := min(int64(goroutineCount-idleGoroutineCount)*garbagePerGoroutine, memoryLimit/garbageLimitDivisor, memoryLimit/2-int64(liveBytes))
 	return max(minGCPercent, int(100*garbageBytes/int64(max(1, liveBytes))))
 }
 

@@ -15,6 +15,7 @@ func TestGarbageFollowsTheConnectionCountWithinItsShareOfTheMemoryLimit(t *testi
 	require.Equal(t, 75, computeGCPercent(250, 128*mebibyte, memoryLimit), "a scan has few connections")
 	require.Equal(t, 400, computeGCPercent(896, 128*mebibyte, memoryLimit))
 	require.Equal(t, 800, computeGCPercent(1e6, 128*mebibyte, memoryLimit))
+	require.Equal(t, 100, computeGCPercent(1e6, 768*mebibyte, memoryLimit), "the heap ends at half of the limit")
 	require.Equal(t, 75, computeGCPercent(1e6, 1536*mebibyte, memoryLimit), "a large heap has enough garbage")
 }
 

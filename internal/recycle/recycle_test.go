@@ -49,6 +49,18 @@ func TestIdleLargeBuffersSurviveOneGarbageCollection(t *testing.T) {
 	require.Empty(t, s.older)
 }
 
+func TestFirstGarbageCollectionFreesMostBuffersOfABurst(t *testing.T) {
+	var s stack
+	for range 16 {
+		s.push(new(make([]byte, maxRecentBytes/4)))
+	}
+	runtime.GC()
+	for range 4 {
+		require.NotNil(t, s.pop())
+	}
+	require.Nil(t, s.pop())
+}
+
 func TestGarbageCollectionsFreeIdleLargeBuffers(t *testing.T) {
 	buffer := GetBuffer(5 << 20)
 	pointer := weak.Make(buffer)

@@ -6,11 +6,14 @@ import (
 	"weak"
 )
 
+// maxRecentBytes bounds the idle buffers of one size that survive a garbage collection. They count as live, and so raise the next heap goal.
+const maxRecentBytes = 4 << 20
+
 // stack is a pool of large buffers. A sync.Pool would keep one for each processor that no other processor can take.
 // A buffer that stays idle survives one garbage collection, and the next one frees it.
 type stack struct {
 	mutex sync.Mutex
-	// recent has been pushed since the last collection, and older before it.
+	// recent has been pushed since the last collection, and older before it or beyond maxRecentBytes.
 	recent []*[]byte
 	older  []weak.Pointer[[]byte]
 }
@@ -18,7 +21,11 @@ type stack struct {
 func (s *stack) push(buffer *[]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recent = append(s.recent, buffer)
+	if len(s.recent)*cap(*buffer) < maxRecentBytes {
+		s.recent = append(s.recent, buffer)
+	} else {
+		s.older = append(s.older, weak.Make(buffer))
+	}
 }
 
 // pop returns the most recently used buffer, or nil.
