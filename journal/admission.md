@@ -299,7 +299,7 @@ while it serves writers. The median wait of 0.7 s is the same in all variants: 9
 
 ## Reads at ten times the highest rate beside writes
 
-The target: no write at the lab's share is refused, and a read is served or refused within 2 s of its arrival, also through a gateway. **This attempt missed it, and was removed.** Commits ff10431 to 7f9394c have it.
+The target: no write at the lab's share is refused, and a read is served or refused within 2 s of its arrival, also through a gateway. **This attempt missed it, and was removed.** Commits ff10431 to 7f9394c have it. [The next one](overload.md) was kept.
 
 | Part | In the simulation of `window_test.go` |
 |---|---|

@@ -1,6 +1,6 @@
 # An overloaded read ends later than after one second
 
-Partly fixed.
+Fixed where the CPUs are the limit. Behind slow disks a read can still take up to 2 s.
 
 **Found by** an independent model tester, who compared the manual's "`SlowDown` after 1 s" with its measured viewer p99 of 2.6 s.
 
@@ -17,9 +17,9 @@ read took 2.014 s without the fix, and takes under 1.1 s with it. Over 90% of th
 
 **Cost.** A read that needs over 1 s in the queues together is refused. Only a read that waits reads the clock. See [fix-costs.md](fix-costs.md).
 
-**Open:** the other two causes. `TestOverloadedReadEndsAfterOneSecond` is the expected failure of the second. The 2.6 s were not measured again.
+**Fix** of the other two: a [limit on the reads in progress](overload.md). `TestOverloadedReadEndsAfterOneSecond` was the expected failure of the second.
 
-No fix spares short bursts. A burst that takes its node between 1.1 and 2 s is served whole today, the last reads after a wait of under 1 s. To end
+No fix spares short bursts. A burst that takes its node between 1.1 and 2 s was served whole before, the last reads after a wait of under 1 s. To end
 within 1.1 s, they would have to be refused, and until then the node cannot tell that burst from the start of the test's overload.
 
 - *Admit the newest read first.* That test still failed, since a full window alone takes its node 1 s. A stall of 0.9 s at 80% load

@@ -300,3 +300,4 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | `TestReadDoesNotWaitForTheHungDiskOfAFailedWrite`, `TestReadsAvoidANodeThatIsMuchSlowerThanTheOthers` | The mark is gone. The first has three more cases, and 500 ms instead of 2 s. |
 | The default seeds of `test/fault` | Stricter: the second one uses versions. |
 | Four tests and two safeguards, for the set of members in the gossip (5824572) | Only their set-up, and the text that the patches match |
+| `TestOverloadedReadEndsAfterOneSecond` | The mark is gone, the bound is unchanged, and it also runs at ten times the highest rate. Its simulated resource is now declared to be the CPU. Any other resource keeps the bound of 2.1 s in `TestOverloadIsServedAtTheHighestRateWithBoundedDelay`. |

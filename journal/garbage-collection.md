@@ -132,3 +132,16 @@ The price is a lookup of a cold key in an index that would have fit: 14 µs beca
 
 Garbage may now take a third of `memory_limit`, which adds less than the cache has freed. **The turns were tried again** (bdc73e8), and removed again: on a quiet machine the settled cluster had a p99 of 6.9 ms and a worst second
 of 14 with them, and 6.8 and 15 without, in one run each.
+
+## The peak beside slow clients
+
+It had risen by 15 to 30% since 993034b. `GODEBUG=gctrace=1` showed two causes. The idle buffers of the clients' first burst [survived a collection](read-path.md), and so counted as live: 1,240 MB instead of 855 to 990.
+The garbage that is allowed on top of that had grown by 256 MiB. Now only 4 MiB of each buffer size survive, and that allowance ends at a heap of half of `memory_limit`. The two were not measured separately.
+
+| `slow_clients.sh`, three nodes, 1,100 slow clients, three alternating runs | 993034b | With both |
+|---|---|---|
+| Peak memory, MiB | 1,772, 1,617, 1,683 | 1,627, 1,658, 1,737 |
+| The others' GET p50 without them, ms | 0.66, 0.74, 0.66 | 0.82, 0.64, 0.74 |
+| Their p99 in the last 8 s, ms | 9.5, 4.9, 4.5 | 17.9, 5.4, 3.2 |
+
+The host withheld CPU time in the first run of the new version.

@@ -123,6 +123,25 @@ deprecated. A request on a lower stream ID was ignored too, and is now a connect
 **One mistake was found by reading.** Each piece counted as progress, and a piece can now be as small as the window. A client could thus have kept a stream
 forever with updates of one byte. Only 16 KiB count.
 
+### A second reading
+
+A model that had not written this server read it for flow control, resets, the drain, memory under floods, races and truncated responses.
+
+| Finding | Fix |
+|---|---|
+| **A drain cut the end off a slow download.** The socket closed 1 s after the last handler, when up to 512 KiB were unsent. The client's next WINDOW_UPDATE got a reset, which discarded them. The idle timeout and the connection limit closed in the same way. | The connection stays until its output is acknowledged and the client is silent, or has stalled for the transfer timeout. `TestShutdownWaitsUntilASlowClientHasReceivedItsResponse` failed before. |
+| A stream beyond the node's limit was reset with INTERNAL_ERROR, which a client may not retry. | REFUSED_STREAM |
+| A header value with outer whitespace was sent as it was. RFC 9113 forbids that. | It is trimmed, as a client of HTTP/1.1 would. |
+
+The first fix waited for every byte, so a vanished client with an unacknowledged GOAWAY delayed a shutdown by the whole timeout. The last 512 bytes are now exempt.
+
+`FuzzHTTP2Frames` only required that nothing panics or hangs. `FuzzHTTP2Responses` sends valid frames in any order, and checks each answer against a model: both windows with SETTINGS applied at their
+acknowledgement, HPACK, the content, END_STREAM exactly at its end, a reset for a body that fails, and that every stream ends. It found nothing. Run it with `-fuzzminimizetime 1x`,
+since its coverage is not repeatable and the minimizer otherwise takes all the time.
+
+Left as they are: h2spec's other cases, because RFC 9113 says to discard frames for a closed stream and has dropped the check of a priority on itself. h2spec was not run again.
+Any traffic on a connection still counts as progress for all of its streams, so a client can keep its unread responses within the limits on streams and memory.
+
 ## Late writes
 
 On HTTP/1.1 the socket shows a close. A stream's reset is a frame, which may wait behind others, and `net/http` has no way to ask

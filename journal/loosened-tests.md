@@ -22,7 +22,7 @@ must be the window's, and take 1 s. Another node must list exactly the acknowled
 under 1 s is the case "large tiles" of `TestQueueBelowOneSecondIsNotRefused`, in virtual time.
 
 **Overload.** The 300 ms belonged to a shedder that no longer exists. The slowest read takes 2.014 s, so the bound of 2.1 s only guards
-against a regression. `TestOverloadedReadEndsAfterOneSecond` has the promise, which is [still broken](bug-overloaded-read-waits-too-long.md).
+against a regression. `TestOverloadedReadEndsAfterOneSecond` has the promise, which [now holds](bug-overloaded-read-waits-too-long.md) where the CPUs are the limit.
 
 **The local tile.** The earlier form fails. The test's file system has no page cache, and an uncached tile is loaded whole, as the manual
 says. Serving it would exceed the memory limit. No test was left for the rule that a cached tile needs only one chunk, so

@@ -1,0 +1,60 @@
+# Writes beside an overload of reads
+
+## Problem
+
+The target: at ten times the highest rate of reads, beside the lab's share of writes, no write is refused, and a read is served or refused within 2 s.
+[An earlier attempt](admission.md#reads-at-ten-times-the-highest-rate-beside-writes) missed it. With three nodes on two cores, `overload.sh` refused 2,856 of about 3,050 writes, and no read.
+
+## Where the requests waited
+
+Each node wrote a byte to a pipe every 5 ms, and timed the goroutine that reads it. The load was 25,000 tile GETs a second on 9,000 connections, and 380 PUTs on their own.
+These are single runs on shared cores, and the delays are one node's medians in three consecutive seconds.
+
+| Reads in progress on a node | A ready socket waits, ms | GET/s | PUT/s | Refused PUTs | A viewer's slowest answer, s |
+|---|---|--:|--:|--:|--:|
+| The window of half a second: 1,500 to 1,800 | 239, 154, 143 | 8,948 | 21 | 2,039 | Over 5 |
+| The same, and the window of writes never shrinks | 126, 73, 119 | 6,345 | 223 | 844 | Over 5 |
+| At most 64 | 21, 3, 9 | 2,283 | 383 | 0 | 1.3 |
+| At most 16 | 1, 14, 5 | 1,154 | 377 | 0 | 1.3 |
+
+So they waited in Go's run queue and in epoll, which a busy scheduler reads only every 10 ms, 128 events at a time. The queue for memory was empty. A write passes there for each part
+of its body, each round and its sync, so it took longer than its own window of half a second, and that window collapsed. The rule that writes yield to slow reads then took the rest.
+
+## Design
+
+**The limit follows that delay, not the latency of reads.** The earlier attempt could not tell a busy CPU from a slow disk or peer, and fell to nothing. Here one goroutine signals an eventfd and waits for it in the
+network poller, only while 16 or more reads are in progress. Sending, refusals and the work for peers all lengthen that wait, so none of them needs an account of its own.
+
+**The ratio of the arrivals decides who yields.** Up to one write for four reads, the reads do, and above it the writes, as before. A node does not know its highest rate, so it cannot reserve a rate.
+
+| Rule | Without it |
+|---|---|
+| The limit grows slowly just after a congestion, and at its full rate only a second later | It swung between 56 and 1,472, and 379 PUTs were refused. A node that waits for its peers looks idle, and admits reads whose sending then fills its next round. |
+| It does not fall while the process hardly ran | A node behind other processes would refuse reads for nothing. Only simulated. |
+| It falls only if it is reached, or 256 reads are in progress, or writes queue | Beside 1,100 slow clients it stayed near 16 without any overload. |
+| Reads keep one for each 3 ms of CPU time, and four for each listing in progress | Work that the limit does not bound would starve them. Only simulated. |
+
+The guarantee was first 300 MB of reads for each core-second. By calculation that would never have limited the reads of the run with 180 million objects of 8 bytes, so it counts requests.
+A threshold of 50 ms instead of 25 refused 35 PUTs in its one run.
+
+Rejected without a trial:
+
+| Option | Why not |
+|---|---|
+| A fixed number of new reads for each round of the scheduler | A read's cost comes a round trip after its start, so each node's long round would lengthen the others'. |
+| `runtime.Gosched`, a timer, or the runtime's count of runnable goroutines as the signal | They miss the sockets that are still in epoll. |
+| Cheaper refusals | They are about an eighth of the profile, mostly one read and one write of the socket. |
+
+## The price
+
+Tile writes at the lab's share take about three quarters of the CPU time, and refusing 9,000 connections once a second takes half a core. On so few cores little remains for reads.
+An overload of the 10:1 mix now also falls on the reads. One run each, with three nodes on two cores:
+
+| Offered per second | Before: GET/s, PUT/s | After |
+|---|---|---|
+| 7,000 GETs and 700 PUTs | 6,487 and 79 | 423 and 421 |
+| 3,000 GETs and 1,200 PUTs | 2,962 and 424 | 3,104 and 225 |
+
+That is the choice: a refused read is repeated, and a camera's refused tile may be lost. A rule that gives reads more once writes are refused anyway was rejected on paper, because one short stall would keep it in force.
+
+With the disks as the limit (`cold.sh`, three nodes, `LOAD=1000 PUT_PERCENT=1`, one run) no PUT was refused, and the slowest GET that was served took 1.92 s.
