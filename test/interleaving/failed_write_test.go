@@ -162,6 +162,7 @@ func TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack(t *testing.T) {
 		s.writeOnly(nodeA, key, "deleted", nodeA)
 		s.separateFromC(nodeA)
 		writeBack := s.Hold(testcluster.Replies("Apply").From(nodeA).And(carriesValue("deleted")))
+		s.Drop(testcluster.Requests("Propose").From(nodeA)) // The earlier read would otherwise get its answer from B and C.
 		earlier := s.startRead()
 		s.Heal()
 		heldDelete, deleted := s.holdPlain(nodeB, absent, nodeA)
