@@ -169,6 +169,10 @@ func (a *attempt[R]) isWorthRepeating(sources []readplan.Source, otherTime time.
 	return time.Since(a.askedAt) > timeout
 }
 
+// isRepetitionFree is true for the second call of a write-back, which sends the body to several members anyway. The readers
+// of a busy key share it, and a slow node has no budget left.
+func (a *attempt[R]) isRepetitionFree() bool { return a.read.laterHolders != 0 && a.Pending.Count() == 1 }
+
 // askAnotherIfNeeded asks the best remaining candidate if a call has failed or hangs, or if it is late and
 // the budget allows.
 func (a *attempt[R]) askAnotherIfNeeded(hasFailed bool) {
@@ -187,7 +191,7 @@ func (a *attempt[R]) askAnotherIfNeeded(hasFailed bool) {
 	case a.Pending == 0:
 	case stopped.Contains(next.Member):
 		return
-	case hasFailed, isHung, a.isWorthRepeating(sources, nextTime) && r.hedgeBudget.trySpend(length):
+	case hasFailed, isHung, a.isWorthRepeating(sources, nextTime) && (a.isRepetitionFree() || r.hedgeBudget.trySpend(length)):
 		r.repetitionCount.Add(1)
 	default:
 		return
