@@ -3,9 +3,7 @@ package quorum
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"plenum/internal/cluster"
@@ -83,13 +81,6 @@ func (c *Coordinator) runRound(queries []*query) {
 	if isLarge && members.HasSpares(r.Unasked&^c.members.GetUnresponsive(), isEnough, 1) {
 		r.AskFastest(isEnough, 1)
 	}
-	if time.Now().UnixNano()-lateAt.Load() < int64(time.Second) && lateAt.Load() <= time.Now().UnixNano() {
-		for n := 1; n <= extra; n++ {
-			if members.HasSpares(c.members.GetPeers()&^c.members.GetUnresponsive(), isEnough, n) {
-				r.AskFastest(isEnough, n)
-			}
-		}
-	}
 	for r.AskFastest(isEnough, 0); r.IsOpen() && !isEnough(r.Voters); r.AskFastest(isEnough, 0) {
 		if !r.Receive(timer.C) {
 			break
@@ -100,7 +91,6 @@ func (c *Coordinator) runRound(queries []*query) {
 	}
 	isLate := r.Pending != 0 && !isEnough(r.Voters)
 	if isLate {
-		lateAt.Store(time.Now().UnixNano())
 		r.markPendingStalled()
 	}
 	if isLarge {
@@ -296,6 +286,3 @@ func (r *round) countEntries(local *replica.Entry, index int, voters cluster.Set
 	}
 	return entries.Count(voters, r.Configuration)
 }
-
-var lateAt atomic.Int64
-var extra = len(os.Getenv("EXTRA"))

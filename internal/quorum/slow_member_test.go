@@ -78,14 +78,8 @@ func measureReads(t *testing.T, rate, slowCount int, maxPause time.Duration) (la
 	return slices.Sorted(slices.Values(latencies[rate:]))
 }
 
-func TestExperiment(t *testing.T) {
-	for _, rate := range []int{3000, 7000} {
-		for _, c := range []struct {
-			n int
-			p time.Duration
-		}{{2, 10}, {4, 20}, {4,100}, {6, 20}} {
-			l := measureReads(t, rate, c.n, c.p*time.Millisecond)
-			fmt.Printf("rate=%d slow=%d pause=%d p50=%.1f p99=%.1f p999=%.1f\n", rate, c.n, c.p, l[len(l)/2].Seconds()*1e3, l[len(l)*99/100].Seconds()*1e3, l[len(l)*999/1000].Seconds()*1e3)
-		}
-	}
+func TestMinorityThatKeepsPausingDoesNotDelayTheReadsOfAnotherNode(t *testing.T) {
+	healthy, slowed := measureReads(t, 1000, 0, 0), measureReads(t, 1000, 3, 100*time.Millisecond)
+	index := len(healthy) * 99 / 100
+	require.Less(t, slowed[index], healthy[index]*3/2)
 }
