@@ -171,7 +171,9 @@ func (a *attempt[R]) isWorthRepeating(sources []readplan.Source, otherTime time.
 
 // isRepetitionFree is true for the second call of a write-back, which sends the body to several members anyway. The readers
 // of a busy key share it, and a slow node has no budget left.
-func (a *attempt[R]) isRepetitionFree() bool { return a.read.laterHolders != 0 && a.Pending.Count() == 1 }
+func (a *attempt[R]) isRepetitionFree() bool {
+	return a.read.laterHolders != 0 && a.Pending.Count() == 1
+}
 
 // askAnotherIfNeeded asks the best remaining candidate if a call has failed or hangs, or if it is late and
 // the budget allows.
