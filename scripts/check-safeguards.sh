@@ -388,6 +388,18 @@ check_safeguard backup-replaced-version internal/backup/follower/copy.go \
 check_safeguard backup-pack-in-use internal/backup/archive/expiry.go \
 	'id.Segment <= base.Header.Number && !isUsed[id]' '!isUsed[id]'
 
+# Changes of the members
+check_safeguard members-old-rounds internal/cluster/configuration.go 'standing.MinNumber <= c.Number && ' ''
+check_safeguard members-agreement internal/membership/changer.go 'if stored.IsLive() {' 'if stored == nil {'
+check_safeguard members-transfer-records internal/repair/transfer.go 'r.certifyDonor(ctx, donor)' 'nil'
+check_safeguard members-transfer-promises internal/repair/transfer.go 'MergeProposalBound(clock + 1)' 'MergeProposalBound(0)'
+check_safeguard members-transfer-votes internal/repair/transfer.go 'End: record.Version{Time: clock + 1}' ''
+check_safeguard members-missed-transfer internal/recovery/attempt.go 'v.hasMissedTransfer(v.Self) && !completion' 'false && !completion'
+check_safeguard members-removed-origin internal/membership/plan.go \
+	'MinIncarnation: s.findHighestIncarnation(member) + incarnationMargin' 'MinIncarnation: 0'
+check_safeguard members-collection internal/pull/call.go '.Standing.Number != configuration.Number' '.Standing.Number < configuration.Number'
+check_safeguard members-earlier-purge internal/store/membership.go 't.state.NoteEarlierPurge(s.options.Member, minEpochs)' ''
+
 # Buckets and progress
 check_safeguard bucket-guard internal/quorum/replicate.go \
 	'if p.Responses[member].IsGuardOutdated {' 'if member < 0 {'

@@ -9,6 +9,7 @@ import (
 
 	"plenum/internal/audit"
 	"plenum/internal/catalog"
+	"plenum/internal/membership"
 )
 
 // Token is a password for admin actions. One without a Value matches nothing.
@@ -117,6 +118,8 @@ func getHTTPStatus(err error) int {
 		return http.StatusUnauthorized
 	case errors.Is(err, catalog.ErrInvalidRequest):
 		return http.StatusBadRequest
+	case errors.Is(err, membership.ErrRefused):
+		return http.StatusConflict
 	case errors.Is(err, catalog.ErrNoSuchAccessKey):
 		return http.StatusNotFound
 	default:

@@ -21,6 +21,8 @@ type activity struct {
 	IsBehindOldProxy bool          `json:"behind_old_proxy,omitempty"`
 	// ClientRates has the busiest clients of the member.
 	ClientRates []usage.Entry `json:"client_rates"`
+	// TotalRates covers all clients.
+	TotalRates usage.Amounts `json:"total_rates"`
 }
 
 // reportingReplica adds the node's activity to its status.
@@ -41,9 +43,13 @@ func (r reportingReplica) GetStatus(ctx context.Context, request *replica.Status
 	}
 	extended := *reply
 	isBehindOldProxy := r.options.IsBehindOldProxy != nil && r.options.IsBehindOldProxy()
+	rates, total := r.options.Traffic.Clients.GetRates(), usage.Amounts{}
+	for _, rate := range rates {
+		total.Add(rate.Amounts)
+	}
 	extended.Activity, err = json.Marshal(activity{
 		r.options.Listen, r.options.Traffic.readCounts(), r.options.Version, isBehindOldProxy,
-		usage.SelectBusiest(r.options.Traffic.Clients.GetRates(), reportedClientCount),
+		usage.SelectBusiest(rates, reportedClientCount), total,
 	})
 	return &extended, err
 }
@@ -74,6 +80,7 @@ type trafficSample struct {
 	time    time.Time
 	seconds float64
 	trafficCounts
+	rates usage.Amounts
 }
 
 // trafficHistory has the cluster's traffic during plotWindow.
@@ -93,9 +100,13 @@ func (h *trafficHistory) addStatus(status *Status) {
 		return
 	}
 	sample := trafficSample{time: status.Time, seconds: status.Time.Sub(previous.Time).Seconds()}
-	for index, node := range status.Nodes {
-		if earlier := previous.Nodes[index].activity; earlier != nil && node.activity != nil {
-			sample.addDifference(&earlier.Traffic, &node.activity.Traffic)
+	for _, node := range status.Nodes {
+		if node.activity == nil {
+			continue
+		}
+		sample.rates.Add(node.activity.TotalRates)
+		if index := slices.IndexFunc(previous.Nodes, func(earlier NodeStatus) bool { return earlier.Name == node.Name && earlier.activity != nil }); index >= 0 {
+			sample.addDifference(&previous.Nodes[index].activity.Traffic, &node.activity.Traffic)
 		}
 	}
 	isOld := func(old trafficSample) bool { return status.Time.Sub(old.time) > plotWindow }

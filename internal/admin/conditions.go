@@ -55,6 +55,7 @@ func listConditions(status *Status, verdict *Verdict, past *history) []Condition
 			node.Repair.UptimeSeconds > rejoinPeriod.Seconds()
 	}
 	e.checkAvailability()
+	e.checkMemberChanges()
 	e.checkDigests()
 	e.checkOldProxy()
 	for index := range e.Nodes {
@@ -182,7 +183,7 @@ func (e *evaluation) chooseUnreachableAction(node *NodeStatus) string {
 	}) {
 		return "Start it, but first let it join a history if the advice for another node says so."
 	}
-	return "Start it, or check its host and network. It catches up by itself."
+	return fmt.Sprintf("Start it, or check its host and network. It catches up by itself. If it is gone for good, run `plenum member remove %s`.", node.Name)
 }
 
 func (e *evaluation) chooseCatchUpAction(node *NodeStatus) string {

@@ -23,8 +23,8 @@ var nodeColumns = []string{"Node", "State", "Behind for", "Verified", "Objects",
 type view struct {
 	*Status
 	// Notices are the conditions, without repetition.
-	Notices    []Condition
-	Collection string
+	Notices           []Condition
+	Collection, Space string
 	// Quarantine is empty unless some node has quarantined records.
 	Quarantine string
 	// DiskTable has no rows if each node has one disk, which NodeTable then describes.
@@ -63,7 +63,7 @@ type job struct {
 }
 
 func (s *Status) buildView() view {
-	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection()}
+	result := view{Status: s, NodeTable: table{Columns: nodeColumns}, Collection: s.describeCollection(), Space: s.describeSpace()}
 	result.Notices, result.Quarantine = mergeConditions(slices.DeleteFunc(slices.Clone(s.Conditions), s.repeatsBlocker)), s.describeQuarantine()
 	result.DiskTable, result.BucketTable = s.buildDiskTable(), buildBucketTable(s.Buckets)
 	result.ClientTable, result.BackupTable = buildClientTable(s.ClientRates), buildBackupTable(s.Backups)
@@ -202,8 +202,8 @@ func formatDuration(duration time.Duration) string {
 func (s *Status) WriteText(output io.Writer) error {
 	v := s.buildView()
 	var text strings.Builder
-	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\n",
-		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection)
+	fmt.Fprintf(&text, "%s (as seen by %s)\n\nData:                  %s\nFailure tolerance:     %s\nTombstone collection:  %s\nSpace:                 %s\n",
+		v.Headline, v.Node, v.Safety, v.Tolerance, v.Collection, v.Space)
 	if v.NextCommand != nil {
 		fmt.Fprintf(&text, "Next command:          %s\n", v.NextCommand)
 	}

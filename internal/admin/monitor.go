@@ -25,11 +25,14 @@ type monitor struct {
 	listMembers func() []int
 	getName     func(member int) string
 	// members has an element for each index that a member may get.
-	members      []polledMember
-	isReady      func() bool
-	getPeerStats func() []peer.Stats
-	history      history
-	followers    followerList
+	members []polledMember
+	isReady func() bool
+	// describeMembers, unless nil, sets the fields of a Status about changes of the members.
+	describeMembers func(*Status)
+	getPeerStats    func() []peer.Stats
+	history         history
+	growth          growthHistory
+	followers       followerList
 	// latest is nil before the first poll.
 	latest atomic.Pointer[Status]
 }
@@ -55,6 +58,11 @@ func newMonitor(options Options) *monitor {
 		isReady:      func() bool { return options.Coordinator.IsReady() && options.Repairer.IsEpochAccepted() },
 		getPeerStats: options.GetPeerStats,
 	}
+	if options.Changer != nil {
+		m.describeMembers = func(status *Status) {
+			status.MemberChanges, status.IsRemoved = options.Changer.ListChanges(context.Background()), cluster.IsRemoved()
+		}
+	}
 	m.followers.read = func(ctx context.Context) ([]catalog.Follower, error) {
 		return catalog.ListLocalFollowers(ctx, cluster.Local)
 	}
@@ -73,6 +81,9 @@ func (m *monitor) poll() *Status {
 	defer cancel()
 	status := new(m.template)
 	started := time.Now()
+	if m.describeMembers != nil {
+		m.describeMembers(status)
+	}
 	indexes := m.listMembers()
 	status.Time, status.Nodes = started.UTC(), make([]NodeStatus, len(indexes))
 	var calls sync.WaitGroup
@@ -82,6 +93,7 @@ func (m *monitor) poll() *Status {
 	status.Backups = m.followers.listBackups(started)
 	calls.Wait()
 	status.mergePeerReports()
+	m.growth = m.growth.addStatus(status)
 	status.Ready = m.isReady()
 	m.history.advance(started)
 	status.Verdict = evaluateStatus(status, &m.history)

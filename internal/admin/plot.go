@@ -44,6 +44,9 @@ func buildPlots(samples []trafficSample) []plot {
 			seriesSource{"GET p99", "get", func(s *trafficSample) float64 { return 1e3 * s.Gets.getQuantile(.99) }},
 			seriesSource{"GET p50", "median", func(s *trafficSample) float64 { return 1e3 * s.Gets.getQuantile(.5) }},
 			seriesSource{"PUT p99", "put", func(s *trafficSample) float64 { return 1e3 * s.Puts.getQuantile(.99) }}),
+		buildPlot("MiB per second", samples, "#,###.##",
+			seriesSource{"Sent", "get", func(s *trafficSample) float64 { return s.rates.SentBytes / (1 << 20) }},
+			seriesSource{"Received", "put", func(s *trafficSample) float64 { return s.rates.ReceivedBytes / (1 << 20) }}),
 	}
 }
 

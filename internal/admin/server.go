@@ -26,6 +26,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/connections"
 	"plenum/internal/members"
+	"plenum/internal/membership"
 	"plenum/internal/peer"
 	"plenum/internal/quorum"
 	"plenum/internal/repair"
@@ -50,6 +51,7 @@ type Options struct {
 	Cluster     *members.Cluster
 	Coordinator *quorum.Coordinator
 	Repairer    *repair.Repairer
+	Changer     *membership.Changer
 	Catalog     *catalog.Catalog
 	Traffic     *Traffic
 	Audit       *audit.Log
@@ -134,17 +136,22 @@ func newServer(options Options, monitor *monitor, registry prometheus.Gatherer) 
 	routes.Handle("GET /metrics", serveShared(s, &s.metrics, string(expfmt.NewFormat(expfmt.TypeTextPlain)), s.addPrivateMetrics))
 	routes.Handle("GET /assets/", http.FileServerFS(assets))
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /v1/keys":            serveJSON(s.listAccessKeys),
-		"POST /v1/keys":           s.serveAction("CreateAccessKey", s.createAccessKey),
-		"DELETE /v1/keys/{id}":    s.serveAction("RevokeAccessKey", s.revokeAccessKey),
-		"POST /v1/shares":         s.serveAction("CreateShare", s.createShare),
-		"POST /v1/followers":      s.serveAction("CreateFollower", s.createFollower),
-		"POST /v1/vouch":          s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
-		"POST /v1/accept-loss":    s.serveAction("AcceptLoss", newPlainAction(options.Repairer.AcceptLoss)),
-		"POST /v1/finish-upgrade": s.serveAction("FinishUpgrade", s.finishUpgrade),
-		"GET /v1/revert-damaged":  serveJSON(s.listDamagedWrites),
-		"POST /v1/revert-damaged": s.serveAction("RevertDamaged", s.revertDamagedWrites),
-		"POST /v1/recover":        s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
+		"GET /v1/keys":                 serveJSON(s.listAccessKeys),
+		"POST /v1/keys":                s.serveAction("CreateAccessKey", s.createAccessKey),
+		"DELETE /v1/keys/{id}":         s.serveAction("RevokeAccessKey", s.revokeAccessKey),
+		"POST /v1/shares":              s.serveAction("CreateShare", s.createShare),
+		"POST /v1/followers":           s.serveAction("CreateFollower", s.createFollower),
+		"POST /v1/vouch":               s.serveAction("Vouch", newPlainAction(options.Repairer.Vouch)),
+		"POST /v1/accept-loss":         s.serveAction("AcceptLoss", newPlainAction(options.Repairer.AcceptLoss)),
+		"POST /v1/finish-upgrade":      s.serveAction("FinishUpgrade", s.finishUpgrade),
+		"GET /v1/revert-damaged":       serveJSON(s.listDamagedWrites),
+		"POST /v1/revert-damaged":      s.serveAction("RevertDamaged", s.revertDamagedWrites),
+		"GET /v1/members":              serveJSON(s.getMemberAddresses),
+		"POST /v1/members":             s.serveAction("AddMember", s.addMember),
+		"PUT /v1/members":              s.serveAction("SetMemberAddress", s.setMemberAddress),
+		"DELETE /v1/members/{name}":    s.serveAction("RemoveMember", newMemberAction(options.Changer.Remove)),
+		"POST /v1/members/{name}/keep": s.serveAction("KeepMember", newMemberAction(options.Changer.Keep)),
+		"POST /v1/recover":             s.serveAction("ForceRecovery", newPlainAction(options.Repairer.ForceRecovery)),
 
 		"GET /debug/pprof/":        pprof.Index,
 		"GET /debug/pprof/profile": pprof.Profile,

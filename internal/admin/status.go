@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"plenum/internal/membership"
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/usage"
@@ -30,9 +31,12 @@ type Status struct {
 	Time      time.Time `json:"time"`
 	// Ready means that quorum requests through the reporting node can succeed.
 	Ready bool `json:"ready"`
+	// IsRemoved means that the reporting node is no member any more.
+	IsRemoved bool `json:"removed,omitempty"`
 	Verdict
-	Nodes   []NodeStatus   `json:"nodes"`
-	Backups []BackupStatus `json:"backups,omitempty"`
+	MemberChanges []membership.Change `json:"member_changes,omitempty"`
+	Nodes         []NodeStatus        `json:"nodes"`
+	Backups       []BackupStatus      `json:"backups,omitempty"`
 	// Buckets is the reporting node's view, and is set only for a request with the admin token.
 	Buckets []BucketUsage `json:"buckets,omitempty"`
 	// ClientRates has the amounts per second of the busiest clients of all reachable members. It needs the token too.
@@ -64,6 +68,9 @@ type NodeStatus struct {
 	TotalBytes  int64  `json:"total_bytes"`
 	DiskFull    bool   `json:"disk_full"`
 	DiskFailed  bool   `json:"disk_failed"`
+	// GrowthBytesPerSecond is that of UsedBytes in up to the last hour. SecondsUntilFull is nil unless that is positive.
+	GrowthBytesPerSecond *float64 `json:"growth_bytes_per_second,omitempty"`
+	SecondsUntilFull     *float64 `json:"seconds_until_full,omitempty"`
 	// BodyDisks has each body directory. FreeBytes and TotalBytes measure the file system of the data directory.
 	BodyDisks []BodyDisk `json:"body_disks,omitempty"`
 	// DiskIncomplete means that the disk was emptied, restored or rebuilt since the member last voted.

@@ -367,7 +367,7 @@ func TestPlotsShowRatesAndQuantilesOfEachInterval(t *testing.T) {
 	addStatus := func(now time.Time) {
 		status := &Status{Time: now, Nodes: make([]NodeStatus, len(nodes))}
 		for index, traffic := range nodes {
-			if traffic != nil {
+			if status.Nodes[index].Name = fmt.Sprint("n", index); traffic != nil {
 				status.Nodes[index].activity = &activity{Traffic: traffic.readCounts()}
 			}
 		}
@@ -407,7 +407,7 @@ func TestPlotsShowRatesAndQuantilesOfEachInterval(t *testing.T) {
 		}
 	}
 	require.Equal(t, map[string]string{
-		"GET": "1,000", "HEAD": "1", "PUT": "0", "DELETE": "1", "List": "1", "Other": "1", "Server errors": "20",
+		"GET": "1,000", "HEAD": "1", "PUT": "0", "DELETE": "1", "List": "1", "Other": "1", "Server errors": "20", "Sent": "0.00", "Received": "0.00",
 		"GET p99": "15.00", "GET p50": "0.76", "PUT p99": "",
 	}, latest)
 	require.Equal(t, [3]string{"20", "10", "0"}, plots[1].Ticks)

@@ -73,7 +73,10 @@ func countNodes(nodes []NodeStatus, condition func(*NodeStatus) bool) int {
 
 // evaluateStatus computes the verdict for the nodes of status, and updates past.
 func evaluateStatus(status *Status, past *history) Verdict {
-	nodes := status.Nodes
+	if status.IsRemoved {
+		return evaluateRemoved(status)
+	}
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node NodeStatus) bool { return status.isPassive(node.Name) })
 	v := Verdict{Majority: len(nodes)/2 + 1, VotingCount: countNodes(nodes, (*NodeStatus).isVoting)}
 	v.hungCount = countNodes(nodes, (*NodeStatus).isHungVoter)
 	acceptsUploads := func(n *NodeStatus) bool { return n.isVoting() && !n.DiskFull && !n.isHungVoter() }
@@ -111,6 +114,8 @@ func (v *Verdict) describeState(nodes []NodeStatus) string {
 		return fmt.Sprintf("Unavailable: %s, but a disk hangs on %d of them", votes, v.hungCount)
 	case v.FailureTolerance < 0:
 		return "Read-only: too many disks are full or missing"
+	case v.hasCondition(codeMemberChange) && v.VotingCount == len(nodes):
+		return "Changing members: " + votes
 	case len(v.Conditions) > 0:
 		return "Degraded: " + votes
 	case v.Upgrade != "":

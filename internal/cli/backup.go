@@ -101,6 +101,9 @@ them, nor read an access key. plenum key list shows it, and plenum key revoke en
 		if err != nil {
 			return err
 		}
+		if addresses, err := newAdminClient(node).GetMemberAddresses(command.Context()); err == nil { // Otherwise the next call fails too.
+			settings.Members = addresses
+		}
 		key, err := newAdminClient(node).CreateFollower(command.Context(), *name)
 		if err != nil {
 			return errors.Join(err, finish(nil))

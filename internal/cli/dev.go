@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -120,11 +121,22 @@ func (o *devOptions) createCluster() error {
 }
 
 func (o *devOptions) loadCluster() ([]*devNode, error) {
+	entries, err := os.ReadDir(o.directory)
+	if err != nil {
+		return nil, err
+	}
+	// The first node comes first, and the others, which may have been added or removed, in numerical order.
+	names := []string{getDevNodeName(0)}
+	for _, entry := range entries {
+		if _, err := os.Stat(filepath.Join(o.directory, entry.Name(), config.FileName)); err == nil && entry.Name() != names[0] {
+			names = append(names, entry.Name())
+		}
+	}
+	slices.SortStableFunc(names[1:], func(a, b string) int { return len(a) - len(b) })
 	var nodes []*devNode
-	for index := 0; index == 0 || index < len(nodes[0].settings.Members); index++ {
-		directory := filepath.Join(o.directory, getDevNodeName(index))
+	for _, name := range names {
+		directory := filepath.Join(o.directory, name)
 		member := &devNode{configPath: filepath.Join(directory, config.FileName), logPath: filepath.Join(directory, "log")}
-		var err error
 		if member.settings, err = config.Load(member.configPath); err != nil {
 			return nil, err
 		}
@@ -140,6 +152,10 @@ func (o *devOptions) printSummary(output io.Writer, nodes []*devNode, gatewayAdd
 	environment, err := os.ReadFile(o.getEnvironmentPath())
 	if err != nil {
 		return err
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(member *devNode) bool { return member.isRemoved })
+	if len(nodes) == 0 {
+		return fmt.Errorf("all nodes in %s have been removed from their cluster", o.directory)
 	}
 	var summary strings.Builder
 	fmt.Fprintf(&summary, "Plenum is ready: %d nodes vote.\n\n", len(nodes))

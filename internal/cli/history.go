@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/dustin/go-humanize"
@@ -50,6 +52,7 @@ backup onto them. Stop all nodes first, and run it on one of them.
 It lists the access keys that will be valid, and prints the command to run on every other
 node. The cluster serves again once all members have joined and are running.`,
 	}
+	absentNames := command.Flags().StringSlice("without", nil, "remove the members with these `NAME`s, which the backup has and the cluster has not")
 	isDryRun := command.Flags().Bool("dry-run", false, "only describe the data and list the access keys")
 	return bindConfig(command, func(_ []string, settings *config.Config) error {
 		output := command.OutOrStdout()
@@ -61,15 +64,22 @@ node. The cluster serves again once all members have joined and are running.`,
 			return explainLockError(err)
 		}
 		var id replica.HistoryID
+		names := settings.GetMemberNames()
 		err = changeStoppedStore(settings, command.ErrOrStderr(), func(stopped *store.Store) (err error) {
-			id, err = stopped.ResetHistory(settings.GetFirstMemberNames(), nil)
+			id, err = stopped.ResetHistory(settings.GetFirstMemberNames(), *absentNames)
+			if membership := stopped.GetMembership(); membership != nil {
+				names = slices.DeleteFunc(membership.GetNames(), func(name string) bool { return name == "" })
+			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(output, "\nThe new history is %s. Start this node.\n", id)
-		if len(settings.Members) > 1 {
+		if !slices.Equal(names, settings.GetMemberNames()) || settings.MemberIndex != nil {
+			fmt.Fprintf(output, "Its members are %s. To leave out those that are gone, repeat this command with --without.\n", strings.Join(names, ", "))
+		}
+		if len(names) > 1 {
 			fmt.Fprintf(output, "Stop every other node, and before you start it again, run there:\n\n  plenum history join %s\n", id)
 		}
 		return nil

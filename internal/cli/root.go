@@ -38,7 +38,7 @@ func NewCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), newGatewayCommand(), newStatusCommand(), newKeyCommand(), newShareCommand(),
-		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newHistoryCommand(),
+		newWaitCommand(), newVouchCommand(), newRecoverCommand(), newHistoryCommand(), newMemberCommand(),
 		newVerifyCommand(), newExportCommand(), newImportCommand(), newUndeleteCommand(), newBackupCommand(),
 		bench.NewCommand(), newVersionCommand(),
 	)

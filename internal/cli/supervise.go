@@ -31,6 +31,8 @@ const (
 type devNode struct {
 	configPath, logPath string
 	settings            *config.Config
+	// isRemoved is set by isReady.
+	isRemoved bool
 }
 
 // runProcess runs the node as a child process until it exits or ctx ends. The nodes divide the
@@ -128,8 +130,9 @@ func readLastLine(path string) string {
 	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
-// isReady reports whether the node serves quorum requests and sees every member vote.
+// isReady reports whether the node serves quorum requests and sees every member vote, or has been removed.
 func (n *devNode) isReady(ctx context.Context) bool {
 	status, err := newAdminClient(n.settings).GetStatus(ctx)
-	return err == nil && status.Ready && !slices.ContainsFunc(status.Nodes, func(member admin.NodeStatus) bool { return member.State != admin.StateVoting })
+	n.isRemoved = err == nil && status.IsRemoved
+	return n.isRemoved || err == nil && status.Ready && !slices.ContainsFunc(status.Nodes, func(member admin.NodeStatus) bool { return member.State != admin.StateVoting })
 }

@@ -32,7 +32,11 @@ That is never so in a cluster of one or two nodes.`,
 	}
 	timeout := command.Flags().Duration("timeout", 0, "fail after this `DURATION`, such as 10m; 0 is no limit")
 	return bindConfig(command, func(_ []string, settings *config.Config) error {
-		switch memberCount := len(settings.Members); {
+		memberCount := len(settings.Members)
+		if addresses, err := newAdminClient(settings).GetMemberAddresses(command.Context()); err == nil {
+			memberCount = len(addresses)
+		}
+		switch {
 		case *timeout < 0:
 			return fmt.Errorf("--timeout: expected a duration of at least 0, got %s", *timeout)
 		case memberCount < 3:

@@ -47,9 +47,7 @@ func (m Member) GetEndpoint() string { return "http://" + joinAddress(m.Host, m.
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-// Generate returns the configuration of each member of a new cluster, with
-// fresh secrets. A member on a loopback address listens only there, and any
-// other on all interfaces.
+// Generate returns the configuration of each member of a new cluster, with fresh secrets.
 func Generate(members []Member) ([]*Config, error) {
 	cluster := Cluster{
 		ID:                  strings.ToLower(rand.Text()),
@@ -61,8 +59,8 @@ func Generate(members []Member) ([]*Config, error) {
 	portOwners := map[string]string{}
 	var configs []*Config
 	for _, member := range members {
-		if member.Port < 1 || member.Port > 65535-AdminPortOffset {
-			return nil, fmt.Errorf("node %q: expected a port from 1 to %d, got %d", member.Name, 65535-AdminPortOffset, member.Port)
+		if err := member.checkPort(); err != nil {
+			return nil, err
 		}
 		for _, offset := range []int{0, PeerPortOffset, AdminPortOffset} {
 			address := joinAddress(member.Host, member.Port+offset)
@@ -79,13 +77,7 @@ func Generate(members []Member) ([]*Config, error) {
 			}
 			config.Members[peer.Name] = joinAddress(peer.Host, peer.Port+PeerPortOffset)
 		}
-		listenHost, adminHost := "", "127.0.0.1"
-		if member.Host == "localhost" || net.ParseIP(member.Host).IsLoopback() {
-			listenHost, adminHost = member.Host, member.Host
-		}
-		config.S3.Listen = joinAddress(listenHost, member.Port)
-		config.Peer.Listen = joinAddress(listenHost, member.Port+PeerPortOffset)
-		config.Admin.Listen = joinAddress(adminHost, member.Port+AdminPortOffset)
+		config.setListeners(member)
 		if invalid := config.validate(); invalid != nil {
 			return nil, invalid
 		}

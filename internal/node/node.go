@@ -20,6 +20,7 @@ import (
 	"plenum/internal/catalog"
 	"plenum/internal/config"
 	"plenum/internal/members"
+	"plenum/internal/membership"
 	"plenum/internal/peer"
 	"plenum/internal/quarantine"
 	"plenum/internal/quorum"
@@ -66,6 +67,7 @@ type node struct {
 	network     *peer.Network
 	coordinator *quorum.Coordinator
 	repairer    *repair.Repairer
+	changer     *membership.Changer
 	catalog     *catalog.Catalog
 	s3          *s3.Server
 	admin       *admin.Server
@@ -343,6 +345,9 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 			FS: vfs.Default, Directory: settings.GetQuarantineDirectory(), NodeName: settings.Name, Source: n.store, Now: now,
 		}),
 	})
+	n.changer = membership.New(membership.Options{
+		Cluster: cluster, Coordinator: n.coordinator, Repairer: n.repairer, Addresses: settings.Members, Logger: n.logger,
+	})
 	n.network.SetGuestServer(&feed.Server{
 		Service: &feed.Service{Cluster: cluster, Store: n.store, Coordinator: n.coordinator, Catalog: n.catalog, Donor: n.repairer.GetReplica()},
 	})
@@ -382,6 +387,7 @@ func (n *node) buildServices(cluster *members.Cluster, now func() time.Time) (er
 		Cluster:          cluster,
 		Coordinator:      n.coordinator,
 		Repairer:         n.repairer,
+		Changer:          n.changer,
 		Catalog:          n.catalog,
 		Traffic:          n.traffic,
 		Audit:            n.audit,
@@ -420,6 +426,7 @@ func (n *node) serve(ctx context.Context, ports *listeners) error {
 	background, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	workers.Go(func() { n.repairer.Run(background) })
+	workers.Go(func() { n.changer.Run(background) })
 	workers.Go(func() { n.catalog.RunSweeper(background) })
 	workers.Go(func() { n.admin.RunSampler(background) })
 	n.logger.Info("serving", "version", GetVersion(), "s3", n.settings.S3.Listen, "peer", n.settings.Peer.Listen, "admin", n.settings.Admin.Listen)

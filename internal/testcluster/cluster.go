@@ -42,6 +42,8 @@ const waitTimeout = 5 * time.Minute
 // Options configures a Cluster. Only Size is required.
 type Options struct {
 	Size int
+	// SpareCount further nodes have no process until they are added as members.
+	SpareCount int
 	// Seed determines the random choices of the network, disks and nodes.
 	Seed uint64
 	// ManualRepair stops background repair once the cluster has formed, so that
@@ -80,13 +82,16 @@ func NewStopped(t testing.TB, options Options) *Cluster {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	c := &Cluster{t: t, options: options}
-	for member := range options.Size {
+	for member := range options.Size + options.SpareCount {
 		node := &Node{Member: member, cluster: c, witness: store.NewMemoryWitness()}
 		node.SetDiskBytes(cmp.Or(options.DiskBytes, defaultDiskBytes))
 		node.addBodyDisks(options.BodyDiskCount)
 		node.setFS(node.newEmptyFS(), nil)
 		c.Nodes = append(c.Nodes, node)
-		c.names = append(c.names, fmt.Sprintf("node%02d", member))
+		if member < options.Size {
+			node.Name = fmt.Sprintf("node%02d", member)
+			c.names = append(c.names, node.Name)
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.Network = newNetwork(c.Nodes, options.Seed, ctx.Done())
@@ -105,14 +110,14 @@ func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := NewStopped(t, options)
 	c.options.ManualRepair = true
-	for _, node := range c.Nodes {
+	for _, node := range c.Nodes[:options.Size] {
 		node.Start()
 	}
 	c.options.ManualRepair = options.ManualRepair
 	c.StartRepair()
 	c.WaitUntilVoting()
 	c.WaitUntil("all nodes are ready", func() bool {
-		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return !node.GetCoordinator().IsReady() })
+		return !slices.ContainsFunc(c.Nodes[:options.Size], func(node *Node) bool { return !node.GetCoordinator().IsReady() })
 	})
 	if options.ManualRepair {
 		c.StopRepair()
@@ -156,19 +161,20 @@ func (c *Cluster) WaitForMessages(rule *Rule, count int) {
 	c.WaitUntil(fmt.Sprintf("a rule selects %d messages", count), func() bool { return len(rule.GetMessages()) >= count })
 }
 
-// WaitUntilVoting waits until every running node votes.
+// WaitUntilVoting waits until every running member votes.
 func (c *Cluster) WaitUntilVoting() {
 	c.t.Helper()
 	c.WaitUntil("all running nodes vote", func() bool {
-		return !slices.ContainsFunc(c.Nodes, func(node *Node) bool { return node.IsRunning() && !node.IsVoting() })
+		return !slices.ContainsFunc(c.ListMembers(), func(node *Node) bool { return node.IsRunning() && !node.IsVoting() })
 	})
 }
 
-// IsConverged reports whether all nodes vote, have equal digests and know of no
+// IsConverged reports whether all members vote, have equal digests and know of no
 // damage.
 func (c *Cluster) IsConverged() bool {
-	return !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
-		return !node.IsVoting() || node.GetStatus().DamagedCount+node.GetStatus().TentativeCount > 0 || node.GetStatus().Digest != c.Nodes[0].GetStatus().Digest
+	members := c.ListMembers()
+	return !slices.ContainsFunc(members, func(node *Node) bool {
+		return !node.IsVoting() || node.GetStatus().DamagedCount+node.GetStatus().TentativeCount > 0 || node.GetStatus().Digest != members[0].GetStatus().Digest
 	})
 }
 
@@ -182,7 +188,7 @@ func (c *Cluster) WaitUntilConverged() {
 func (c *Cluster) WaitUntilCollected() {
 	c.t.Helper()
 	c.WaitUntil("all nodes converge and purge their tombstones", func() bool {
-		return c.IsConverged() && c.Nodes[0].GetStatus().TombstoneCount == 0
+		return c.IsConverged() && c.ListMembers()[0].GetStatus().TombstoneCount == 0
 	})
 }
 
@@ -199,6 +205,10 @@ func (c *Cluster) DescribeNodes() string {
 			"node %d: voting=%t stale=%t failed=%t incarnations=%v epoch=%v minimum=%v digest=%v tombstones=%d damaged=%d reason=%q\n",
 			node.Member, status.Voting, status.Stale, status.Failed, status.Incarnations[:len(c.Nodes)], status.DiskEpoch,
 			status.MinEpochs[:len(c.Nodes)], status.Digest, status.TombstoneCount, status.DamagedCount, status.Reason)
+		if membership := status.Membership; membership != nil {
+			description = fmt.Appendf(description, "  %s: %+v leaving=%d pending=%d transferred=%d %s\n", node.Name,
+				membership.Configuration, membership.Leaving, membership.PendingTransfer, status.Standing.Transferred, node.GetRepairer().GetReport().Blocker)
+		}
 	}
 	return string(description)
 }

@@ -22,7 +22,7 @@ func (n *Node) GetHistoryID() replica.HistoryID {
 // ResetHistory kills the node's process, and runs store.Store.ResetHistory on its disk.
 func (n *Node) ResetHistory(absentNames ...string) (id replica.HistoryID) {
 	require.NoError(n.cluster.t, n.runOffline(func(opened *store.Store) (err error) {
-		id, err = opened.ResetHistory(n.cluster.names, absentNames)
+		id, err = opened.ResetHistory(n.getFirstNames(), absentNames)
 		return err
 	}), "reset the history of node %d", n.Member)
 	return id
@@ -43,7 +43,7 @@ func (n *Node) runOffline(command func(*store.Store) error) error {
 	n.Kill()
 	options := store.Options{
 		FS: n.getVolume(), Directory: DataDirectory, BodyDirectories: n.listBodyDirectories(), Witness: n.witness, ClusterID: "test",
-		Member: n.Member, MemberCount: len(n.cluster.Nodes), Logger: n.cluster.options.Logger, Now: n.getTime,
+		Member: n.Member, MemberID: n.ID, MemberCount: len(n.getFirstNames()), Logger: n.cluster.options.Logger, Now: n.getTime,
 		AbridgeMetadata: catalog.AbridgeMetadata,
 	}.WithSmallSizes()
 	opened, err := store.Open(configure(options, n.cluster.options.ConfigureStore))
@@ -82,7 +82,9 @@ func (p *process) connect(server *process) error {
 		failures = errors.Join(failures, version.Decode(slices.Concat(version.EncodeBuffers(nil, side.handshake.GetStatus())...), &statuses[index]))
 	}
 	for index, side := range sides {
-		if !side.isEarlierRelease {
+		if err := side.checkMembers(sides[1-index], &statuses[1-index]); err != nil {
+			failures = errors.Join(failures, err)
+		} else if !side.isEarlierRelease {
 			failures = errors.Join(failures, side.handshake.CheckStatus(sides[1-index].node.Member, &statuses[1-index], known[index]))
 		}
 	}

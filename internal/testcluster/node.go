@@ -25,6 +25,7 @@ import (
 type Node struct {
 	// Member is the node's index in Cluster.Nodes.
 	Member int
+	Identity
 	// BodyDisks has Options.BodyDiskCount elements.
 	BodyDisks []*BodyDisk
 	// IsEarlierRelease makes the node's next processes imitate the last release with disk format 3: they use
@@ -105,8 +106,15 @@ func (s Server) GetCatalog() *catalog.Catalog { return s.process.catalog }
 // GetCoordinator returns the process's quorum coordinator.
 func (s Server) GetCoordinator() *quorum.Coordinator { return s.process.coordinator }
 
-// GetLifetime returns a context that ends when the process crashes.
-func (s Server) GetLifetime() context.Context { return s.process.ctx }
+// GetLifetime returns a context that ends when the process crashes. That of a spare node has ended.
+func (s Server) GetLifetime() context.Context {
+	if s.process == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		cancel()
+		return ctx
+	}
+	return s.process.ctx
+}
 
 // WaitUntilRunning waits for the end of a pause. It returns false after a crash.
 func (s Server) WaitUntilRunning() bool { return s.process.waitUntilRunning() }

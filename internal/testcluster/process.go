@@ -17,6 +17,7 @@ import (
 
 	"plenum/internal/catalog"
 	"plenum/internal/members"
+	"plenum/internal/membership"
 	"plenum/internal/quarantine"
 	"plenum/internal/quorum"
 	"plenum/internal/record"
@@ -36,6 +37,7 @@ type process struct {
 	view        *members.Cluster
 	coordinator *quorum.Coordinator
 	repairer    *repair.Repairer
+	changer     *membership.Changer
 	catalog     *catalog.Catalog
 	handshake   *repair.HandshakeCheck
 	// connections has, for each member, the process with which the last handshake succeeded, or nil.
@@ -71,7 +73,7 @@ func startProcess(n *Node) (*process, error) {
 		FS: errorfs.Wrap(n.getVolume(), errorfs.InjectorFunc(p.interceptDisk)), Directory: DataDirectory,
 		BodyDirectories: n.listBodyDirectories(),
 		Witness:         processWitness{n.witness, p}, ClusterID: "test",
-		Member: n.Member, MemberCount: len(c.Nodes), Logger: logger, Now: n.getTime,
+		Member: n.Member, MemberID: n.ID, MemberCount: len(n.getFirstNames()), Logger: logger, Now: n.getTime,
 		AbridgeMetadata: catalog.AbridgeMetadata, Scheduler: nodeScheduler, SkipsMigration: p.isEarlierRelease,
 		CloseTimeout: 24 * time.Hour, // The next process needs the directory's lock.
 	}.WithSmallSizes()
@@ -84,7 +86,7 @@ func startProcess(n *Node) (*process, error) {
 	c.tasks.Go(p.closeStoreWhenDue)
 
 	local := localReplica{p.store, peerReplica{p, n.Member}}
-	p.view = &members.Cluster{Self: n.Member, Names: c.names, Local: local, Scheduler: nodeScheduler}
+	p.view = &members.Cluster{Self: n.Member, Name: n.Name, ID: n.ID, Names: n.getFirstNames(), Local: local, Scheduler: nodeScheduler}
 	for member := range c.Nodes {
 		p.view.Replicas = append(p.view.Replicas, peerReplica{p, member})
 	}
@@ -95,15 +97,19 @@ func startProcess(n *Node) (*process, error) {
 	}, c.options.ConfigureQuorum))
 	// The intervals are short, but the tombstone grace has its production value, so
 	// that a slow machine does not get operations fenced.
-	p.repairer = repair.New(p.view, local, configure(repair.Options{
+	repairOptions := configure(repair.Options{
 		Now: n.getTime, Logger: logger, Jobs: p.coordinator,
 		Quarantine: quarantine.New(quarantine.Options{
-			FS: storeOptions.FS, Directory: QuarantineDirectory, NodeName: c.names[n.Member], Source: p.store, Now: n.getTime,
+			FS: storeOptions.FS, Directory: QuarantineDirectory, NodeName: n.Name, Source: p.store, Now: n.getTime,
 		}),
 		StatusInterval: 500 * time.Millisecond, RecoveryInterval: 50 * time.Millisecond,
 		PassInterval: time.Second, SettleDelay: 50 * time.Millisecond, DamageInterval: 200 * time.Millisecond,
 		CollectInterval: 200 * time.Millisecond, TakeoverDelay: time.Second, ScrubInterval: 20 * time.Second,
-	}, c.options.ConfigureRepair))
+	}, c.options.ConfigureRepair)
+	p.repairer = repair.New(p.view, local, repairOptions)
+	p.changer = membership.New(membership.Options{
+		Cluster: p.view, Coordinator: p.coordinator, Repairer: p.repairer, Interval: repairOptions.StatusInterval, Logger: logger,
+	})
 	p.catalog = catalog.New(p.coordinator, configure(catalog.Options{
 		RootKeys: []catalog.RootKey{{ID: RootAccessKeyID, Secret: RootSecret}},
 		Now:      n.getTime, Random: n.newRandom("catalog"), Logger: logger,
@@ -248,6 +254,9 @@ func (p *process) resume() {
 }
 
 func (p *process) startRepair() {
+	if p == nil {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.endRepair != nil || p.ctx.Err() != nil {
@@ -256,6 +265,7 @@ func (p *process) startRepair() {
 	ctx, cancel := context.WithCancel(p.ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() { p.repairer.Run(ctx) })
+	workers.Go(func() { p.changer.Run(ctx) })
 	workers.Go(func() { p.catalog.RunSweeper(ctx) })
 	p.endRepair = func() {
 		cancel()
@@ -264,6 +274,9 @@ func (p *process) startRepair() {
 }
 
 func (p *process) stopRepair() {
+	if p == nil {
+		return
+	}
 	p.mutex.Lock()
 	endRepair := p.endRepair
 	p.endRepair = nil

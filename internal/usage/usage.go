@@ -56,6 +56,11 @@ type Amounts struct {
 	ReceivedBytes float64 `json:"received_bytes"`
 }
 
+// Add adds other to a.
+func (a *Amounts) Add(other Amounts) {
+	*a = Amounts{a.Requests + other.Requests, a.SentBytes + other.SentBytes, a.ReceivedBytes + other.ReceivedBytes}
+}
+
 // Entry has the amounts of one client.
 type Entry struct {
 	Client
@@ -157,8 +162,7 @@ func (t *Table) GetRates() (entries []Entry) {
 func SelectBusiest(entries []Entry, count int) []Entry {
 	sums := map[Client]Entry{}
 	for _, entry := range entries {
-		sum := sums[entry.Client]
-		entry.Amounts = Amounts{entry.Requests + sum.Requests, entry.SentBytes + sum.SentBytes, entry.ReceivedBytes + sum.ReceivedBytes}
+		entry.Add(sums[entry.Client].Amounts)
 		sums[entry.Client] = entry
 	}
 	byRequests := slices.SortedFunc(maps.Values(sums), func(a, b Entry) int {

@@ -59,6 +59,8 @@ type backend struct {
 	requestCount atomic.Uint64
 	// isVersioned means that the main bucket may be versioned.
 	isVersioned bool
+	// finalMembers, unless nil, stand for all endpoints.
+	finalMembers []*testcluster.Node
 }
 
 func (b *backend) Close() { b.handlers.Wait() }
@@ -67,6 +69,9 @@ func (b *backend) Close() { b.handlers.Wait() }
 // resumes, also if the client has gone, and a crash breaks the connection.
 func (b *backend) Send(ctx context.Context, operation *history.Operation, body []byte) []byte {
 	server := b.cluster.Nodes[operation.Endpoint].GetServer()
+	if b.finalMembers != nil {
+		server = b.finalMembers[operation.Endpoint%len(b.finalMembers)].GetServer()
+	}
 	if server.GetLifetime().Err() != nil {
 		operation.NotSent, operation.Error = true, "connection refused"
 		return nil

@@ -148,6 +148,9 @@ func getClusterSize(seed uint64) int {
 	if seed >= firstRecoverySeed {
 		return getRecoveryClusterSize(seed)
 	}
+	if isMembershipSeed(seed) {
+		return getMembershipClusterSize(seed)
+	}
 	return 3 + 2*int(seed%3)
 }
 
@@ -196,6 +199,9 @@ func (r *run) drawEndpoint(random *rand.Rand) (member int) {
 			break
 		}
 	}
+	if r.cluster.Nodes[member].Name == "" {
+		return 0 // A spare node has never had a process.
+	}
 	return member
 }
 
@@ -212,7 +218,10 @@ func drawSize(random *rand.Rand) int64 {
 // checks the final state.
 func (r *run) simulate(t *testing.T, seed uint64) {
 	options, b := drawOptions(seed), &backend{isVersioned: isVersioningSeed(seed)}
-	clientOptions := history.Options{Endpoints: make([]string, options.Size), Backend: b, Bucket: mainBucket, Timeout: requestTimeout}
+	if isMembershipSeed(seed) {
+		options.SpareCount = membershipNodeCount - options.Size
+	}
+	clientOptions := history.Options{Endpoints: make([]string, options.Size+options.SpareCount), Backend: b, Bucket: mainBucket, Timeout: requestTimeout}
 	if isHandoffSeed(seed) {
 		clientOptions.Backend, r.hasGateway = gatewayBackend{b, seed}, true
 	}
@@ -233,6 +242,10 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	}
 	if seed >= firstRestoreSeed {
 		r.simulateRestores(seed)
+		return
+	}
+	if isMembershipSeed(seed) {
+		r.simulateMembership(seed, b)
 		return
 	}
 	creation := r.recorder.CreateBucket(t.Context(), history.Target{})

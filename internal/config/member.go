@@ -1,0 +1,59 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+)
+
+// CheckMember returns why name and its peer address cannot be an entry of [members].
+func CheckMember(name, address string) error {
+	if name == EnvironmentFileName {
+		return fmt.Errorf("node name %q is reserved", name)
+	} else if invalid := cmp.Or(checkName("name", name), checkAddress("address", address, true),
+		check("address", len(address) <= maxAddressLength, "expected at most %d characters, got %d", maxAddressLength, len(address))); invalid != nil {
+		return invalid
+	}
+	return nil
+}
+
+// maxAddressLength fits the longest host name and a port.
+const maxAddressLength = 260
+
+func (m Member) checkPort() error {
+	if m.Port < 1 || m.Port > 65535-AdminPortOffset {
+		return fmt.Errorf("node %q: expected a port from 1 to %d, got %d", m.Name, 65535-AdminPortOffset, m.Port)
+	}
+	return nil
+}
+
+// GetPeerAddress returns the address of the member's peer port, or an error if the member is invalid.
+func (m Member) GetPeerAddress() (string, error) {
+	if err := m.checkPort(); err != nil {
+		return "", err
+	}
+	address := joinAddress(m.Host, m.Port+PeerPortOffset)
+	return address, CheckMember(m.Name, address)
+}
+
+// setListeners makes a member on a loopback address listen only there, and any other on all interfaces.
+func (c *Config) setListeners(member Member) {
+	listenHost, adminHost := "", "127.0.0.1"
+	if member.Host == "localhost" || net.ParseIP(member.Host).IsLoopback() {
+		listenHost, adminHost = member.Host, member.Host
+	}
+	c.S3.Listen = joinAddress(listenHost, member.Port)
+	c.Peer.Listen = joinAddress(listenHost, member.Port+PeerPortOffset)
+	c.Admin.Listen = joinAddress(adminHost, member.Port+AdminPortOffset)
+}
+
+// DeriveMember returns the configuration of an added member with index and id, among the members with those peer addresses.
+// It has the settings of c, and the default directories for data.
+func (c *Config) DeriveMember(member Member, index int, id string, addresses map[string]string) *Config {
+	derived, defaults := *c, getDefaults()
+	derived.Name, derived.MemberIndex, derived.MemberID, derived.Members = member.Name, &index, id, addresses
+	derived.Storage.DataDirectory, derived.Storage.BodyDirectories = defaults.Storage.DataDirectory, nil
+	derived.Storage.QuarantineDirectory, derived.Audit.Directory = "", ""
+	derived.setListeners(member)
+	return &derived
+}
