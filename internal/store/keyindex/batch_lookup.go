@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"plenum/internal/store/schema"
 )
@@ -28,8 +29,8 @@ func areNeighbors(a, b string) bool {
 	return min(len(a), len(b)) >= prefixLength && a[:prefixLength] == b[:prefixLength]
 }
 
-// visitEntries visits the state of keys in key order. It does not use the last level's filters,
-// which exceed the block cache. Each visit overwrites *e.
+// visitEntries visits the state of keys in key order. Outside a snapshot, the states
+// need not be of one instant. Each visit overwrites *e.
 func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entry)) error {
 	iterator, err := r.source.NewIter(nil)
 	if err != nil {
@@ -38,6 +39,7 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 	defer iterator.Close()
 	var limit []byte
 	var e schema.Entry
+	decode := func(value []byte) { err = r.decode(bytes.Clone(value), &e) }
 	task := r.newTask(len(keys))
 	defer task.End()
 	order := sortIndexesByKey(len(keys), func(index int) string { return keys[index] })
@@ -51,14 +53,14 @@ func (r Reader) visitEntries(keys []string, visit func(index int, e *schema.Entr
 			e = schema.Entry{}
 			e.Key, limit = keys[index], append(appendRecordKey(limit[:0], recordSpace, keys[index]), 0)
 			var isFound bool
-			if isScan {
+			if indexKey := limit[:len(limit)-1]; isScan {
 				isFound = advanceToKey(iterator, limit, isAtNeighbor)
 				isAtNeighbor = isAtNeighbor || isFound
-			} else {
-				isFound = iterator.SeekPrefixGE(limit[:len(limit)-1])
+			} else if r.source != r.index.db || !r.index.tables.Find(indexKey, xxh3.HashString(e.Key), true, decode) {
+				isFound = iterator.SeekPrefixGE(indexKey)
 			}
 			if isFound {
-				err = r.decode(bytes.Clone(iterator.Value()), &e)
+				decode(iterator.Value())
 			}
 			if err := errors.Join(r.index.handleReadError(iterator.Error()), err); err != nil {
 				return err

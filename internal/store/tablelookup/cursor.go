@@ -36,7 +36,10 @@ type cursor struct {
 
 	buffers    block.BufferPool
 	separators rowblk.Iter
+	// rows keeps its block for the next lookup, which in a sorted batch often needs the same one.
 	rows       colblk.DataBlockIter
+	rowsTable  *table
+	rowsHandle block.Handle
 }
 
 var cursorPool = sync.Pool{New: func() any {
@@ -69,13 +72,7 @@ func (c *cursor) searchTable(t *table, visit func(value []byte)) searchResult {
 		return keyAbsent
 	}
 	handle, _ := block.DecodeHandle(separator.InPlaceValue())
-	buffer, err := c.readDataBlock(t, index, handle)
-	if err != nil {
-		return searchFailed
-	}
-	c.rows.InitOnce(options.KeySchemas[options.KeySchema], comparer, nil)
-	defer c.rows.Close() // It releases buffer.
-	if c.rows.InitHandle(comparer, buffer, block.NoTransforms) != nil {
+	if (t != c.rowsTable || handle != c.rowsHandle) && c.loadRows(t, index, handle) != nil {
 		return searchFailed
 	}
 	row := c.rows.SeekGE(c.key, 0)
@@ -91,6 +88,23 @@ func (c *cursor) searchTable(t *table, visit func(value []byte)) searchResult {
 	default:
 		return searchFailed
 	}
+}
+
+// loadRows replaces the block in c.rows.
+func (c *cursor) loadRows(t *table, index *tableIndex, handle block.Handle) error {
+	c.rowsTable = nil
+	_ = c.rows.Close() // It only releases the previous buffer.
+	buffer, err := c.readDataBlock(t, index, handle)
+	if err != nil {
+		return err
+	}
+	options := c.finder.options.Pebble
+	c.rows.InitOnce(options.KeySchemas[options.KeySchema], options.Comparer, nil)
+	if err := c.rows.InitHandle(options.Comparer, buffer, block.NoTransforms); err != nil {
+		return err
+	}
+	c.rowsTable, c.rowsHandle = t, handle
+	return nil
 }
 
 // readDataBlock returns a verified block in c.buffers.
