@@ -3,11 +3,11 @@ package keyindex
 import "github.com/cockroachdb/pebble/v2"
 
 // Without cgo, the block cache is in the Go heap, and each GiB adds half a second of CPU time to every garbage collection.
-// That sets the latency of the worst second. The cache therefore holds little more than the blocks that locate
-// the data blocks, and leaves those to the kernel's page cache (journal/garbage-collection.md).
+// That sets the latency of the worst second. The cache therefore holds little more than the blocks of scans.
+// Point lookups bypass it, and leave the data blocks to the kernel's page cache (journal/point-lookups.md).
 const (
 	blockBytes = 8 << 10
-	// The index blocks and the filters above the last level take under 1/tableBytesPerCachedByte of the tables.
+	// The filters above the last level take about a third of 1/tableBytesPerCachedByte of the tables.
 	tableBytesPerCachedByte = 256
 	minBlockCacheBytes      = 32 << 20
 	// Pebble charges its memtables to the cache, and can have maxMemTableCount of them.
@@ -20,7 +20,7 @@ type blockCache struct {
 	releaseReservation func()
 }
 
-// resizeBlockCache adapts the cache to the size of the tables. It is a write.
+// resizeBlockCache adapts the cache to the size of the tables, and charges it the memory of x.tables. It is a write.
 func (x *Index) resizeBlockCache() {
 	tableBytes := int64(x.db.Metrics().DiskSpaceUsage())
 	usableBytes := maxMemTableCount*int64(x.pebbleOptions.MemTableSize) + max(tableBytes/tableBytesPerCachedByte, minBlockCacheBytes)
