@@ -301,3 +301,11 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | The default seeds of `test/fault` | Stricter: the second one uses versions. |
 | Four tests and two safeguards, for the set of members in the gossip (5824572) | Only their set-up, and the text that the patches match |
 | `TestOverloadedReadEndsAfterOneSecond` | The mark is gone, the bound is unchanged, and it also runs at ten times the highest rate. Its simulated resource is now declared to be the CPU. Any other resource keeps the bound of 2.1 s in `TestOverloadIsServedAtTheHighestRateWithBoundedDelay`. |
+
+## Expiry beside a slow member
+
+| Test | Change |
+|---|---|
+| `TestBatchDeleteWaitsBrieflyForATrailingMember` | It expects the new bound of 2 s instead of 250 ms, still exactly. |
+| `TestRunBuilderEqualsInsertions` | It compares every search with a map instead of the trees' shapes, which now differ. |
+| `TestTakeLowestNewTombstone` | It is `TestTakeNewTombstones`, and also checks the highest versions. |

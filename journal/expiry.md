@@ -240,3 +240,64 @@ still came every 3 s. Its p99 rose 1.44 times. The next thing to try is a limit 
 
 The three commits of an object cost 17 µs in the index and the committer alone. Only another protocol lowers that: a confirmation and a purge of version *ranges*, which would also replace two of the six index writes with
 range deletions. It needs a new log format, and a rule for a tombstone that arrives in a confirmed range.
+
+## The fourth round
+
+### A slow member stopped collection
+
+At [full size](where-the-time-goes.md), two slower machines fell up to 1.2 million deletes behind. A batch waited only 250 ms for them, so they announced a catch-up, which stopped collection on all members. Meanwhile they
+pulled their tombstones, at a higher cost than that of the applies which they had missed.
+
+No rule of the protocol needs that stop. Its first step sends a member the tombstones that it lacks, and the epochs fence a pull that is in flight. So only the schedule changed, and the models did not.
+
+- **Collection waits only for a catch-up of objects.** A member that trails deletes has more objects than the current ones, and one that returns from an outage has fewer. Never waiting would let 40 million tombstones compete with the restoring of a copy.
+- **A batch waits up to 2 s** for the voters that are not hung. The last purge needs the slowest member anyway, so running ahead of it gains nothing.
+- **Sweeps of a stalled backlog are rare.** Each member listed all tombstones every 2 s while the first one stayed, which is when a member is already short of CPU time. That now takes at most 1/40 of the time.
+  Otherwise a member lists only the versions of its own new tombstones.
+
+Three nodes expired 2 million of 9 million objects without load. One shared its only vCPU with two busy loops, which allows about 14,000 objects a second. One run each, with the first two changes:
+
+| After 94 s | Deleted | Purged | Most tombstones |
+|---|--:|--:|--:|
+| cd7384f | 2,000,000 | 510,000 | 1,845,000 |
+| New | 1,380,000 | 1,163,000 | 333,000 |
+
+The price is that deleted objects vanish later while a member is slow, at 6,000 a second or more.
+
+### What an object must cost
+
+A delete must remove two index keys and log one record. That is about 6 µs: a commit of 2.4, and two deletion markers through a flush and the compactions. The protocol has three commits and six index writes, about 15 µs.
+These profiles have three nodes with three vCPUs each, in µs for each object on each node. The second includes [the larger memtable and the table bounds](catch-up.md), and ends before the rewrite of the log.
+
+| Step | cd7384f | 28e644a |
+|---|--:|--:|
+| Compactions | 7.8 | 5.4 |
+| Flushes | 1.9 | 1.9 |
+| The committer, and the encoding beside it | 7.0 | 7.3 |
+| Lookups for the prepare, the votes and the three commits | 3.7 | 3.5 |
+| Listings, and the search and verification of gaps | 2.3 | 2.0 |
+| Sweeps | 1.1 | 0.5 |
+| The process, until the last purge; neighboring runs | 28.4 | 27.2, 28.8 |
+
+**So the cost of an object has not measurably fallen,** and is twice the protocol's. No other item of the profile exceeds 0.6 µs. Three designs were worked out and not built:
+
+- **Confirmed ranges.** A batch has consecutive versions of one writer, so one range could stand for its flags, with no rule for late tombstones. That saves about 4 µs and a third of the log. It needs a new log record,
+  and every reader of an entry would have to merge the flag. One that compares an entry with its logged bytes would then drop a current decision.
+- **Confirmations only in memory** are safe, except for tombstones with pending history. But a member that restarts would offer its peers up to a million tombstones that they have purged.
+- **Gaps only from confirmed tombstones** need no verification, which is 1.5 µs with seven members. A listing would then cross 6 s of deletes instead of 1 s.
+
+### Harm
+
+The scheduler lets a coordinator work until it uses about 78% of its CPUs, and sees neither the other members nor garbage. A sweep also sent 2 s of tombstones in one burst. Beside reads, expiry now keeps to 70,000 a second and a collector to 100,000.
+A garbage collection also [marks less](point-lookups.md#what-a-garbage-collection-marks). These were measured only together.
+
+Three nodes with eight quiet vCPUs each had their share of the lab's GETs and all of its PUTs, while 2 million of 9 million objects expired. The window lasts until the last purge, which follows the last delete by 14 s. The runs alternated.
+
+| | cd7384f | 6e2abe2 |
+|---|---|---|
+| Deleted/s, from the change of the rules | 71,000, 72,000, 72,000 | 56,000 in each run |
+| GET p99 without expiry, ms | 4.74, 2.88, 3.13 | 3.13, 2.88, 3.13 |
+| With it | Lost, 5.50, 4.99 | 4.09, 4.35, 4.03 |
+| A collection's marking during the deletes, ms | 28 to 86 | 15 to 46 |
+
+Two of the three runs are within 1 ms of their control. Each node coordinates a third of the time here, and then allocates 4.5 KB for an object instead of 1.9.
