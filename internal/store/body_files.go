@@ -69,7 +69,7 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 			continue
 		}
 		item.computeChecksums()
-		if item.BodySize() <= s.options.MaxLogBodyBytes || batch == nil && s.directory.IsFull() {
+		if item.BodySize() <= s.options.MaxLogBodyBytes || batch == nil && s.isFullForBodies() {
 			continue
 		}
 		if batch == nil {
@@ -88,6 +88,11 @@ func (s *Store) writeBodies(ctx context.Context, items []preparedItem, current [
 	default:
 		return batch, errors.Join(err, s.Err())
 	}
+}
+
+// isFullForBodies reports whether the data directory refuses new content. A busy store with ample space relies on its last commit for that.
+func (s *Store) isFullForBodies() bool {
+	return (!s.directory.HadSpaceFor(bodies.AmpleBytes) || !s.bodies.HasPendingBodies()) && s.directory.IsFull()
 }
 
 // releaseBodies ends the commit of batch. The frame of a commit that stopped the store may

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -39,6 +40,44 @@ func TestSmallBodyDoesNotWaitForALargeOne(t *testing.T) {
 		synctest.Wait()
 		h.requireStored(large)
 	})
+}
+
+func TestBusyDiskIsNotMeasuredForEachBodyAndStillRefusesOnceItIsFull(t *testing.T) {
+	for name, layout := range bodyDiskLayouts {
+		t.Run(name, func(t *testing.T) {
+			runStoreTest(t, layout.options, func(t *testing.T, h *harness) {
+				full := new(sync.Map)
+				h.kill()
+				var measurementCount atomic.Int32
+				h.options.FS = errorfs.Wrap(limitedFS{h.options.FS, full}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpGetDiskUsage {
+						measurementCount.Add(1)
+					}
+					return nil
+				}))
+				var err error
+				h.Store, err = Open(h.options)
+				require.NoError(t, err)
+				resume := h.blockOperations(isBodySync)
+				defer resume()
+				items := []replica.Item{makeObject("ofirst", 1, tileSize), makeObject("osecond", 2, tileSize)}
+				for _, item := range items {
+					synctest.Wait()
+					measurementCount.Store(0)
+					go h.apply(item)
+					synctest.Wait()
+				}
+				require.Zero(t, measurementCount.Load())
+
+				full.Store(layout.bodyPath, true)
+				time.Sleep(11 * time.Millisecond)
+				require.Equal(t, replica.NoSpace, h.apply(makeObject("orefused", 3, tileSize)).Outcome)
+				resume()
+				synctest.Wait()
+				h.requireStored(items...)
+			})
+		})
+	}
 }
 
 func TestBodyThatIsCanceledInTheQueueIsNeverWritten(t *testing.T) {

@@ -16,6 +16,10 @@ const (
 	noSpaceBackoff = time.Second
 	// maxSpaceAge is how long the choice of a disk relies on a measurement of another.
 	maxSpaceAge = 100 * time.Millisecond
+	// A disk with pending bodies, and with AmpleBytes above its reserve, is measured once in maxBusySpaceAge.
+	// To measure it for each body would take 5% of a PUT's CPU time.
+	AmpleBytes      = 2 * maxPendingBytes
+	maxBusySpaceAge = 10 * time.Millisecond
 	// fillLevelCount is the number of steps in which the choice of a disk follows free space.
 	fillLevelCount = 20
 )
@@ -60,8 +64,16 @@ func (s *Set) measureCandidates() {
 	likely, _ := s.selectDiskLocked(Alignment, nil)
 	s.mutex.RUnlock()
 	s.measureSpace(func(d *disk) bool {
-		return likely == nil || d == likely || time.Since(d.space.measured) > maxSpaceAge
+		age, isAmple := time.Since(d.space.measured), d.space.freeBytes >= s.options.GetReserveBytes(d.space.totalBytes)+AmpleBytes
+		return likely == nil || age > maxSpaceAge || d == likely && (d.pendingBytes == 0 || !isAmple || age > maxBusySpaceAge)
 	})
+}
+
+// HasPendingBodies reports whether any body is queued or being written.
+func (s *Set) HasPendingBodies() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.pendingBytes > 0
 }
 
 // assignDiskLocked selects a disk, and adds size to its pending bytes.

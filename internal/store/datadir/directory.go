@@ -52,6 +52,8 @@ type Directory struct {
 	headroomBytes                 int64
 	spare                         spareSpace
 	lastNoSpace, lastTransientLog atomic.Pointer[time.Time]
+	// surplusBytes is the free space above the reserve at the last measurement.
+	surplusBytes atomic.Int64
 }
 
 // New returns a directory without accessing it.

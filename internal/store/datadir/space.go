@@ -51,6 +51,7 @@ func (d *Directory) MeasureSpace() Space {
 	state.FreeBytes, state.TotalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	spareBytes := d.GetSpareFileCount() * d.GetSpareFileBytes()
 	state.IsFull = state.IsFull || state.FreeBytes < d.GetReserveBytes(state.TotalBytes)
+	d.surplusBytes.Store(state.FreeBytes - d.GetReserveBytes(state.TotalBytes))
 	state.NeedsSpare = state.FreeBytes < d.GetSpareFileBytes()/4
 	state.AvailableBytes = state.FreeBytes + spareBytes - d.spare.unflushedBytes.Load()
 	compactionBytes, eighth := d.spare.compactionBytes.Load(), d.headroomBytes/8
@@ -115,4 +116,9 @@ func (d *Directory) HandleWriteError(err error) error {
 	default:
 		return d.lifecycle.Fail(err)
 	}
+}
+
+// HadSpaceFor reports whether size bytes fitted above the reserve at the last measurement, which each commit makes, and no write has lacked space.
+func (d *Directory) HadSpaceFor(size int64) bool {
+	return d.surplusBytes.Load() >= size && !d.HasWriteLackedSpace()
 }
