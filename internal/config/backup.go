@@ -61,7 +61,7 @@ type BackupCredential struct {
 func NewBackup() *Backup {
 	return &Backup{
 		Include: []string{}, Exclude: []string{}, Retention: Duration{30 * 24 * time.Hour}, Interval: Duration{5 * time.Second},
-		MaxLag: Duration{15 * time.Minute}, Concurrency: 8, IndexDirectory: "index", S3: BackupS3{Region: "us-east-1"},
+		MaxLag: Duration{15 * time.Minute}, Concurrency: 16, IndexDirectory: "index", S3: BackupS3{Region: "us-east-1"},
 	}
 }
 

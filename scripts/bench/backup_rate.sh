@@ -10,6 +10,7 @@
 #   TARGETS      default "directory minio"
 #   CLUSTER_SIZE number of nodes (default 3)
 #   TMPDIR       parent of the nodes' data, the targets and the restored files (default /var/tmp)
+#   IN_MEMORY    if set, the nodes' data is in memory instead, so that the target has its disk to itself
 set -euo pipefail
 : "${CLUSTER_SIZE:=3}" "${TARGETS:=directory minio}" "${TMPDIR:=/var/tmp}"
 source "$(dirname "$0")/cluster.sh"
@@ -52,6 +53,7 @@ replace_cluster() {
 
 prepare_nodes "$@"
 memory_directory=$(mktemp -d -p /dev/shm)
+[[ -z ${IN_MEMORY:-} ]] || cluster_directory=$memory_directory/cluster
 trap 'clean_up; rm -rf "$memory_directory"' EXIT
 replace_cluster
 define_remote MINIO "http://$MINIO_ADDRESS"
