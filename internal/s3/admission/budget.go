@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -91,16 +90,14 @@ type Budget struct {
 
 	spool         spool
 	capacityBytes int64
-	// arrivedReadCount has yet to be added to excessReads.
-	arrivedReadCount atomic.Int64
 
 	mutex         sync.Mutex
 	freeBytes     int64
 	usedBytes     [classCount]int64
 	reads, writes window
 	readLimit     readLimit
-	// excessReads is the recent arrivals of reads, minus those that would keep the writes within their share.
-	excessReads decayingSum
+	// arrivedWrites and admittedWrites sum Reservation.writeWeight.
+	arrivedWrites, admittedWrites decayingSum
 	// queues have the *waiter of each class in order of arrival.
 	queues      [classCount]list.List
 	waiterCount int
@@ -158,6 +155,9 @@ func (b *Budget) grant(r *Reservation, class Class, size int64) {
 		r.work = &work{window: window}
 		r.work.resize(size)
 	}
+	if class == classNewWrite {
+		b.admittedWrites.add(r.writeWeight)
+	}
 }
 
 // unlock admits the waiters for which there is now room, and releases the mutex.
@@ -184,7 +184,8 @@ type Reservation struct {
 	// requestedBytes is what the last Reserve or move has asked for, before the minBytes of its class.
 	requestedBytes int64
 	// readDelay is how long a read has waited in all of its queues, which share one timeout.
-	readDelay time.Duration
+	readDelay   time.Duration
+	writeWeight float64
 	// work is nil unless the request is in a window.
 	work *work
 	// spooled is nil until the request has used the spool.

@@ -64,7 +64,7 @@ func (b *Budget) sampleLoad() {
 		count := b.countActiveReads()
 		// A few reads are no overload, unless writes queue because of them.
 		isOverloaded := float64(count) >= min(b.readLimit.maxCount, minWindowBytes/requestWorkBytes) || b.queues[classNewWrite].Len() > 0
-		isCongested := delay > maxSchedulingDelay && cpuTime >= minBusyCPUTime && isOverloaded && b.areWritesWithinShare()
+		isCongested := delay > maxSchedulingDelay && cpuTime >= minBusyCPUTime && isOverloaded && !b.hasManyWrites()
 		b.readLimit.addSample(time.Since(startTime), cpuTime, count, isCongested)
 		isSampling = count >= minReadLimit || b.queues[classNewRead].Len() > 0
 		b.readLimit.isSampling = isSampling

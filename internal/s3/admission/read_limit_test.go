@@ -52,6 +52,21 @@ func TestOverloadOfReadsRefusesNoWrite(t *testing.T) {
 	require.Greater(t, reads.servedCount, int(loadDuration/reads.cost)*3/10)
 }
 
+// The highest rate of this mix is 2,000 reads and 200 writes a second.
+func TestOverloadOfReadsAndWritesServesBoth(t *testing.T) {
+	for _, percent := range []time.Duration{120, 200, 1000} {
+		reads := workload{class: ClassRead, cost: 150 * time.Microsecond, extraStepCount: 1}
+		writes := workload{class: ClassWrite, bodyBytes: 333_000, cost: 3500 * time.Microsecond, extraStepCount: 6}
+		duration := simulateCPU(t, func(n *simulatedNode) {
+			n.startOpenLoop(&reads, 50*time.Millisecond/percent)
+			n.startOpenLoop(&writes, 500*time.Millisecond/percent)
+		})
+		require.Greater(t, float64(reads.servedCount), 0.7*2000*duration.Seconds())
+		require.Greater(t, float64(writes.servedCount), 0.7*200*duration.Seconds())
+		require.Less(t, reads.maxDuration, 2*time.Second)
+	}
+}
+
 func TestOverloadOfOtherRequestsRefusesNoRead(t *testing.T) {
 	for name, start := range map[string]func(*simulatedNode){
 		"writes": func(n *simulatedNode) {

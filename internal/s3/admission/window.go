@@ -18,11 +18,6 @@ const (
 	windowDuration = maxQueueDelay / 2
 	// The work of a request is requestWorkBytes plus the size of its body.
 	requestWorkBytes = 32 << 10
-	// Writes are within their share while minReadsPerWrite reads arrive for each, and again for each writeWeightBytes of a body.
-	minReadsPerWrite, writeWeightBytes = 4, 2 << 20
-	// Beyond it, writeWindowDivisor reduces their window while the mean read takes over windowDuration/slowReadDivisor.
-	writeWindowDivisor, slowReadDivisor = 8, 4
-
 	// A body that has yet to arrive counts with at most maxArrivingBytes, and for at most arrivalTimeout, so that slow
 	// clients cannot fill the window.
 	maxArrivingBytes = 256 << 10
@@ -58,26 +53,10 @@ func (w *window) isWithin(divisor, baseBytes int64) bool {
 
 // isWindowOpen takes classNewRead or classNewWrite, and requires the mutex.
 func (b *Budget) isWindowOpen(class Class) bool {
-	switch {
-	case class == classNewRead:
+	if class == classNewRead {
 		return b.isBelowReadLimit() && b.reads.isWithin(1, minWindowBytes)
-	case b.areWritesWithinShare() || b.reads.isWithin(slowReadDivisor, 0):
-		return b.writes.isWithin(1, minWindowBytes)
-	default:
-		return b.writes.isWithin(writeWindowDivisor, minWindowBytes)
 	}
-}
-
-// areWritesWithinShare decides whether reads yield to writes, or writes to reads. It requires the mutex.
-func (b *Budget) areWritesWithinShare() bool {
-	return b.excessReads.add(float64(b.arrivedReadCount.Swap(0))) >= 0
-}
-
-// countWrite records the arrival of a write. A blob counts as the largest tile, because the scheduler paces it.
-func (b *Budget) countWrite(bodyBytes int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.excessReads.add(float64(b.arrivedReadCount.Swap(0)) - minReadsPerWrite*(1+float64(min(bodyBytes, minWindowBytes))/writeWeightBytes))
+	return b.isWriteWindowOpen()
 }
 
 // getWindow returns nil for a class that memory limits.
@@ -97,10 +76,9 @@ func (b *Budget) getWindow(class Class) *window {
 func (r *Reservation) Admit(ctx context.Context, class Class, bodyBytes int64) (err error) {
 	switch class {
 	case ClassRead:
-		r.budget.arrivedReadCount.Add(1)
 		err = r.Reserve(ctx, classNewRead, requestWorkBytes)
 	case ClassWrite:
-		r.budget.countWrite(bodyBytes)
+		r.writeWeight = r.budget.countArrivedWrite(bodyBytes)
 		err = r.Reserve(ctx, classNewWrite, requestWorkBytes+min(bodyBytes, maxArrivingBytes))
 	case ClassLargeWrite:
 		class = ClassWrite // It enters its own class once it is authorized.
