@@ -1,6 +1,10 @@
 package keyindex
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
 
 // Without cgo, the block cache is in the Go heap, and each GiB adds half a second of CPU time to every garbage collection.
 // That sets the latency of the worst second. The cache therefore holds little more than the blocks of scans.
@@ -12,18 +16,21 @@ const (
 	minBlockCacheBytes      = 32 << 20
 	// Pebble charges its memtables to the cache, and can have maxMemTableCount of them.
 	maxMemTableCount = 3
+	resizeInterval   = 250 * time.Millisecond
 )
 
 // blockCache is a cache of Options.CacheBytes, of which it withholds what the index is too small for.
 type blockCache struct {
 	*pebble.Cache
 	releaseReservation func()
+	resizedAt          time.Time
 }
 
-// resizeBlockCache adapts the cache to the size of the tables, and charges it the memory of x.tables. It is a write.
+// resizeBlockCache adapts the cache to the size of the tables and memtables, and charges it the memory of x.tables. It is a write.
 func (x *Index) resizeBlockCache() {
-	tableBytes := int64(x.db.Metrics().DiskSpaceUsage())
-	usableBytes := maxMemTableCount*int64(x.pebbleOptions.MemTableSize) + max(tableBytes/tableBytesPerCachedByte, minBlockCacheBytes)
+	metrics := x.db.Metrics()
+	usableBytes := int64(metrics.MemTable.Size + metrics.MemTable.ZombieSize + max(metrics.DiskSpaceUsage()/tableBytesPerCachedByte, minBlockCacheBytes))
+	x.blockCache.resizedAt = time.Now()
 	if x.blockCache.releaseReservation != nil {
 		x.blockCache.releaseReservation()
 	}

@@ -235,9 +235,9 @@ func (x *Index) StartFlush() (_ <-chan struct{}, err error) {
 	if x.unflushedIndexBytes > 0 {
 		x.flushingBytes.Add(x.unflushedIndexBytes)
 		x.unflushedIndexBytes, x.unflushedBulkBytes, x.unflushedLogBytes = 0, 0, 0
-		x.resizeBlockCache()
 		if x.flushed, err = x.db.AsyncFlush(); err == nil {
 			x.tables.BeginFlush(x.flushed)
+			x.resizeBlockCache()
 		}
 	}
 	return x.flushed, err

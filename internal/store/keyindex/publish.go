@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -210,6 +211,9 @@ func (x *Index) Maintain() error {
 		if err := x.RecountRun(start); err != nil {
 			return err
 		}
+	}
+	if time.Since(x.blockCache.resizedAt) >= resizeInterval {
+		x.resizeBlockCache()
 	}
 	isFlushDue := x.getFlushCharge() >= x.options.MemTableBytes ||
 		x.unflushedLogBytes >= x.options.MaxUnflushedLogBytes
