@@ -94,7 +94,7 @@ func (c *Client) IsReady() bool {
 	if c.IndexGuard.isHung() || voters&c.GetPeers() == 0 && c.bodyStalls.isHung() {
 		voters.Remove(c.Self)
 	}
-	return c.GetConfiguration().IsMajority(voters) && !c.IsRemoved()
+	return c.GetConfiguration().IsMajority(voters) && !c.IsRemoved() && !c.IsObsolete()
 }
 
 // GetVoters returns the members that were voting at the last contact.

@@ -24,37 +24,53 @@ type observations struct {
 
 type observation struct {
 	replica.Ancestry
-	isVoting bool
-	deadline time.Time
+	// isConflicting means that the peer conflicts with this member.
+	isVoting, isConflicting bool
+	deadline                time.Time
 }
 
 func (o *observation) isCurrent() bool { return o != nil && time.Now().Before(o.deadline) }
 
-// ObserveStatus notes the status of a peer, which does not conflict with this member's, and which may be no member.
-func (c *Cluster) ObserveStatus(peer int, status *replica.StatusReply) {
-	o, storedNumber := &c.observations, c.Local.GetMembership().GetNumber()
+// ObserveStatus notes the status of a peer, which may be no member.
+func (c *Cluster) ObserveStatus(peer int, status *replica.StatusReply, isConflicting bool) {
+	o, adopted := &c.observations, c.GetMembership()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.byPeer[peer] = observation{status.Ancestry, status.Voting, time.Now().Add(observationLifetime)}
+	o.byPeer[peer] = observation{status.Ancestry, status.Voting, isConflicting, time.Now().Add(observationLifetime)}
 	var latest *observation
 	for _, candidate := range o.byPeer {
-		if number := candidate.Membership.GetNumber(); number > storedNumber && (latest == nil || number >= latest.Membership.Number) &&
-			candidate.isCurrent() && !o.isDisputed(&candidate) {
+		if number := candidate.Membership.GetNumber(); number > adopted.Number && (latest == nil || number >= latest.Membership.Number) &&
+			candidate.isCurrent() && c.isCredible(&candidate, adopted) {
 			latest = new(candidate)
 		}
 	}
 	o.latest.Store(latest)
 }
 
-// isDisputed reports whether candidate may be from a discarded history, which an empty or old disk cannot tell by itself.
-func (o *observations) isDisputed(candidate *observation) bool {
-	for index := range o.byPeer {
-		other := &o.byPeer[index]
-		if other.isCurrent() && (other.isVoting || !candidate.isVoting) && recovery.FindAncestryConflict(candidate.Ancestry, other.Ancestry) != "" {
-			return true
+// isCredible reports whether this member should follow candidate, although that may be from a discarded history.
+//
+// An empty or old disk fits both sides, so the other peers decide. A disk that conflicts may have formed a cluster with the members of
+// long ago. It yields to as many added voters as it has members.
+func (c *Cluster) isCredible(candidate *observation, adopted *replica.Membership) bool {
+	addedVoterCount := 0
+	for index := range c.observations.byPeer {
+		switch other := &c.observations.byPeer[index]; {
+		case !other.isCurrent():
+		case recovery.FindAncestryConflict(candidate.Ancestry, other.Ancestry) != "":
+			if !candidate.isConflicting && !other.isConflicting && (other.isVoting || !candidate.isVoting) {
+				return false
+			}
+		case other.isVoting && candidate.Membership.GetVoters().Contains(index) && !adopted.HasMember(index, candidate.Membership.Slots[index].ID):
+			addedVoterCount++
 		}
 	}
-	return false
+	return !candidate.isConflicting || candidate.Membership.HasMember(c.Self, c.ID) && addedVoterCount >= adopted.GetVoters().Count()
+}
+
+// IsObsolete reports whether the latest membership is from peers that conflict with this member.
+func (c *Cluster) IsObsolete() bool {
+	observed := c.observations.latest.Load()
+	return observed.isCurrent() && observed.isConflicting && observed.Membership.Number > c.GetMembership().Number
 }
 
 // GetMembership returns the membership that this member has adopted. It has no members on an empty disk without Names.
@@ -71,8 +87,7 @@ func (c *Cluster) GetMembership() *replica.Membership {
 // GetLatestMembership is GetMembership, unless a peer has recently shown a later one.
 func (c *Cluster) GetLatestMembership() *replica.Membership {
 	adopted := c.GetMembership()
-	if observed := c.observations.latest.Load(); observed.isCurrent() && observed.Membership.Number > adopted.Number &&
-		!observed.Membership.ConflictsWith(adopted) {
+	if observed := c.observations.latest.Load(); observed.isCurrent() && observed.Membership.Number > adopted.Number {
 		return observed.Membership
 	}
 	return adopted

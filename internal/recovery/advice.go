@@ -16,6 +16,8 @@ func (v *View) CheckVouch() error {
 	reachable := v.SelectReachable()
 	current, intact := reachable&^v.Select(DiskStale), v.Select(DiskVoting, DiskIntact)
 	switch conflict := FindOwnConflict(v.Self, v.States[v.Self].Status); {
+	case v.isSelfPassive():
+		return fmt.Errorf("%s counts toward no majority; run the command on one of %s", v.Names[v.Self], JoinNames(v.Names, v.GetVoters()))
 	case conflict != "":
 		return fmt.Errorf("the disk of %s cannot be vouched for: %s", v.Names[v.Self], conflict)
 	case v.hasLostMajority():
@@ -50,7 +52,7 @@ func (v *View) CheckAcceptLoss() error {
 			v.Names[v.Self], JoinNames(v.Names, conflicting))
 	case unreachable != 0:
 		return fmt.Errorf("accepting a loss needs all members (unreachable: %s); %s", JoinNames(v.Names, unreachable), startMissingMembers)
-	case FindOwnConflict(v.Self, v.States[v.Self].Status) != "":
+	case FindOwnConflict(v.Self, v.States[v.Self].Status) != "", v.isSelfPassive():
 		return v.CheckVouch()
 	}
 	return nil

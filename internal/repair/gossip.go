@@ -25,7 +25,7 @@ func (r *Repairer) runGossip(ctx context.Context) {
 	defer pushes.Wait()
 	for ctxtime.Sleep(ctx, r.options.StatusInterval) == nil {
 		r.cluster.CatchingUp[r.cluster.Self].Store(r.isCatchingUp())
-		r.stopVotingIfRemoved(ctx)
+		r.stopVotingIfObsolete(ctx)
 		view, err := r.getCurrentView(ctx)
 		if err != nil {
 			continue

@@ -44,11 +44,9 @@ func (h *HandshakeCheck) GetStatus() *replica.StatusReply {
 	return status
 }
 
-// ObserveStatus lets this member reach the members that a peer knows, unless the two conflict.
+// ObserveStatus lets this member reach the members that a peer knows.
 func (h *HandshakeCheck) ObserveStatus(member int, status *replica.StatusReply) {
-	if recovery.FindConflict(h.Cluster.Self, h.GetStatus(), member, status) == "" {
-		h.Cluster.ObserveStatus(member, status)
-	}
+	h.Cluster.ObserveStatus(member, status, recovery.FindConflict(h.Cluster.Self, h.GetStatus(), member, status) != "")
 }
 
 // IsExcluded reports whether member and this one must exchange nothing but their statuses.

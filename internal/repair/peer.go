@@ -49,9 +49,10 @@ func (r *Repairer) readPeerState(ctx context.Context, member int, recordIncarnat
 		if after.History.ID != local.History.ID {
 			return r.readPeerState(ctx, member, recordIncarnation) // The status may predate that change.
 		}
+		r.cluster.ObserveStatus(member, status, true)
 		return pull.Peer{}, conflictError{recovery.Exclusion{Conflict: conflict, Status: status}, r.cluster.GetName(member)}
 	}
-	r.cluster.ObserveStatus(member, status)
+	r.cluster.ObserveStatus(member, status, false)
 	if recordIncarnation {
 		r.local.SupersedeIncarnations(&status.Incarnations)
 	} else if !r.cluster.Excluded[member].Load() {

@@ -97,11 +97,17 @@ func (r *Repairer) proveMissedTransfer(ctx context.Context, view *recovery.View)
 	return r.puller.ProveVotes(ctx, record.AllVersions, func(holders cluster.Set) bool { return holders&voters != 0 })
 }
 
-// stopVotingIfRemoved ends the available reads of a member that was absent during its removal.
-func (r *Repairer) stopVotingIfRemoved(ctx context.Context) {
-	if r.cluster.IsRemoved() && r.isVoting() {
-		r.options.Logger.Error("stopped voting", "reason", recovery.RemovedReason)
-		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(recovery.RemovedReason))
+// stopVotingIfObsolete stops a member that was absent during its removal, or that serves with the members of long ago.
+func (r *Repairer) stopVotingIfObsolete(ctx context.Context) {
+	reason := recovery.RemovedReason
+	if r.cluster.IsObsolete() {
+		reason = "the disk is from before a change of the members, and conflicts with the present ones"
+	} else if !r.cluster.IsRemoved() {
+		return
+	}
+	if r.isVoting() {
+		r.options.Logger.Error("stopped voting", "reason", reason)
+		r.logFailure(ctx, "cannot stop voting", r.local.StopVoting(reason))
 	}
 }
 

@@ -2,6 +2,7 @@ package interleaving
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -266,4 +267,49 @@ func TestHistoryResetLeavesOutMembersThatAreGone(t *testing.T) {
 		s.addMembers(nodeA, 1)
 		s.requireFourMembers()
 	})
+}
+
+// The file of A names only itself, so with an empty disk it forms a cluster while it is cut off.
+func TestClusterOfTheFirstMemberYieldsToThePresentMembers(t *testing.T) {
+	runMembershipScript(t, 1, time.Second, func(s *script) {
+		s.addMembers(nodeA, 2)
+		s.Partition(nodeA)
+		s.Nodes[nodeA].WipeDisk()
+		s.Nodes[nodeA].LosePower()
+		s.Nodes[nodeA].Start()
+		s.WaitUntil("A votes", s.Nodes[nodeA].IsVoting)
+		s.Heal()
+		time.Sleep(collectionTime)
+		for range 100 {
+			s.requireReadOrRefusal(key, "initial", nodeA)
+			s.requireRead(nodeB, key, "initial")
+			time.Sleep(time.Second / 2)
+		}
+		id := s.Nodes[nodeB].GetHistoryID()
+		require.Equal(s.t, "plenum history join "+id.String(), s.Nodes[nodeA].GetRepairer().GetReport().NextCommand)
+		s.Nodes[nodeA].JoinHistory(id)
+		s.Nodes[nodeA].Start()
+		s.requireThreeMembers()
+	})
+}
+
+func TestLossIsAcceptedAtEachStepOfAnAddition(t *testing.T) {
+	forEachMembership(t, 3, 4, (*script).beginAdditionOfD, func(s *script) {
+		s.WaitUntil("the peers have the checkpoints", func() bool { return s.Nodes[nodeC].GetStore().GetMembership() != nil })
+		for _, member := range []int{nodeA, nodeB, nodeD} {
+			s.Nodes[member].WipeDisk()
+			s.Nodes[member].Start()
+		}
+		s.WaitUntil("C asks to accept the loss", func() bool {
+			return s.Nodes[nodeA].GetRepairer().GetReport().NextCommand == "plenum vouch --accept-loss"
+		})
+		require.NoError(s.t, s.Nodes[nodeC].GetRepairer().AcceptLoss(s.t.Context()))
+		s.WaitUntil("all members vote", func() bool {
+			if added := s.Nodes[nodeD]; strings.HasPrefix(added.GetRepairer().GetReport().NextCommand, "plenum history join") {
+				added.JoinHistory(s.Nodes[nodeC].GetHistoryID())
+				added.Start()
+			}
+			return s.IsConverged()
+		})
+	}, (*script).requireFourMembers)
 }

@@ -32,6 +32,27 @@ var failingSeeds = map[mutation]uint64{
 	countOldRounds: 3176, skipAgreement: 31110, skipTransferOfRecords: 249, skipTransferOfPromises: 121774, acceptRemovedOrigin: 1283,
 }
 
+// scripts have the schedules that the search rarely finds.
+var scripts = map[mutation]func(*system){
+	keepVotesInTransfer:          func(y *system) { y.runRivals(false, false) },
+	keepVotesAfterMissedTransfer: func(y *system) { y.runRivals(true, true) },
+	voteWithoutTransfer:          func(y *system) { y.runRivals(true, true) },
+	countBeforeTransfer:          func(y *system) { y.runRivals(true, false) },
+	collectAcrossConfigurations:  (*system).runCollectionAcrossAddition,
+	ignoreEarlierPurges:          (*system).runLatePurge,
+}
+
+func TestScriptsNeedTheirRules(t *testing.T) {
+	for removed, script := range scripts {
+		for _, tested := range []mutation{"", removed} {
+			y := newScriptedSystem(tested)
+			if script(y); y.finish() != (tested == "") {
+				t.Errorf("the script for %s with the mutation %q has the history %+v", removed, tested, y.history)
+			}
+		}
+	}
+}
+
 func TestAnswersAreLinearizable(t *testing.T) {
 	t.Parallel()
 	var purgeCount, changeCount int

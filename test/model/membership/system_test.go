@@ -69,14 +69,18 @@ func (y *system) drawMember() *member {
 func newSystem(seed uint64, removed mutation) *system {
 	y := &system{random: rand.New(rand.NewPCG(seed, 0)), mutation: removed, incarnation: 1}
 	y.deletePercent, y.stallPercent = 50*y.random.IntN(2), 40*y.random.IntN(3)
-	first := &configuration{Configuration: cluster.NewConfiguration(1 + y.random.IntN(5))}
+	y.createCluster(1 + y.random.IntN(5))
+	return y
+}
+
+func (y *system) createCluster(memberCount int) {
+	first := &configuration{Configuration: cluster.NewConfiguration(memberCount)}
 	y.latest = first
 	for index := range y.members {
 		y.members[index] = &member{
 			disk: disk{configuration: first, incarnation: 1, epoch: epochsPerIncarnation}, index: index, isVoting: first.Members.Contains(index),
 		}
 	}
-	return y
 }
 
 // run returns whether the answers of one random schedule are linearizable. Each run disables a random part of the actions.
@@ -92,6 +96,11 @@ func (y *system) run() bool {
 		actions[y.random.IntN(len(actions))]()
 		y.readEverywhere()
 	}
+	return y.finish()
+}
+
+// finish ends the tasks and delivers the messages, and returns whether the answers are linearizable.
+func (y *system) finish() bool {
 	for y.heal(); len(y.tasks) > 0; y.readEverywhere() {
 		y.resumeTask()
 	}
