@@ -48,6 +48,16 @@ func ReadStoredObject(source RecordGetter, stored *record.Record) (bucket string
 	return GetBucketName(scope), object, err
 }
 
+// ReadStoredVersion is ReadStoredObject for a noncurrent version or a delete marker.
+func ReadStoredVersion(stored *record.Record) (bucket string, version *Object, err error) {
+	if !stored.IsLive() || !strings.HasPrefix(stored.Key, historySpace) {
+		return "", nil, nil
+	}
+	bucket, version, err = DecodeObject(stored)
+	version.VersionID = newVersionID(stored.GetVersionID())
+	return bucket, version, err
+}
+
 // GetRecordBucket returns the name of the bucket that owns recordKey. That of an access key is no bucket's name.
 func GetRecordBucket(recordKey string) string { return getBucketKey(recordKey)[1:] }
 

@@ -21,8 +21,10 @@ type plan struct {
 	buckets map[string]*export.BucketEntry
 	// matched has the elements of Options.Include that select something.
 	matched map[export.Selection]bool
-	// versions has the version list of each directory, and hasVersions the buckets that they name.
-	versions    map[string]versionList
+	// isQuarantine means that the directories are batches, or have a record list.
+	isQuarantine bool
+	// hasVersions has the buckets that versions names.
+	versions    versionList
 	hasVersions map[string]bool
 }
 
@@ -44,27 +46,23 @@ func (r *Importer) RunDirectory(ctx context.Context, root string) error {
 	}
 	return r.Run(ctx, &Source{Buckets: p.buckets, HasVersions: p.hasVersions, Selected: r.GetSummary().Selected, Walk: func(start func(Object) error) error {
 		for _, directory := range p.directories {
-			if err := r.walkExport(ctx, directory, p.versions[directory], start); err != nil {
+			if err := r.walkExport(ctx, directory, p.versions, start); err != nil {
 				return err
 			}
 		}
-		return nil
+		return r.walkDeletedKeys(p, start)
 	}})
 }
 
 func (r *Importer) walkExport(ctx context.Context, directory string, versions versionList, start func(Object) error) error {
-	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {
+	return readListFile(directory, export.ManifestName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.ManifestEntry, _ *export.LineError) error {
 			if entry == nil || !r.isSelected(entry.Bucket, entry.Key) {
 				return ctx.Err()
 			}
-			return start(newFileObject(directory, versions.takeVersions(entry)))
+			return start(newFileObject(versions.takeVersions(listedVersion{entry, directory})))
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return r.walkDeletedKeys(directory, versions, start)
 }
 
 // makePlan reports each invalid line, and counts what is selected.
@@ -75,11 +73,19 @@ func (r *Importer) makePlan(ctx context.Context, root string) (*plan, error) {
 	}
 	p := &plan{
 		directories: directories, buckets: map[string]*export.BucketEntry{}, matched: map[export.Selection]bool{},
-		versions: map[string]versionList{}, hasVersions: map[string]bool{},
+		isQuarantine: directories[0] != root, versions: versionList{}, hasVersions: map[string]bool{},
 	}
 	for _, directory := range directories {
 		if err := r.planExport(ctx, p, directory); err != nil {
 			return nil, err
+		}
+	}
+	p.versions.sortVersions()
+	clear(p.hasVersions) // A bucket may have had only redundant markers.
+	for _, entries := range p.versions {
+		p.hasVersions[entries[0].Bucket] = true
+		for _, entry := range entries {
+			r.addEntry(p, entry.ManifestEntry)
 		}
 	}
 	for _, selection := range r.options.Include {
@@ -93,6 +99,20 @@ func (r *Importer) makePlan(ctx context.Context, root string) (*plan, error) {
 	return p, nil
 }
 
+func (r *Importer) markSelected(p *plan, bucket, key string) {
+	for _, selection := range r.options.Include {
+		p.matched[selection] = p.matched[selection] || selection.Includes(bucket, key)
+	}
+}
+
+func (r *Importer) addEntry(p *plan, entry *export.ManifestEntry) {
+	r.markSelected(p, entry.Bucket, entry.Key)
+	if p.buckets[entry.Bucket] == nil {
+		p.buckets[entry.Bucket] = &export.BucketEntry{Bucket: entry.Bucket}
+	}
+	r.updateSummary(func(s *Summary) { s.Selected.add(entry.Size) })
+}
+
 func (r *Importer) planExport(ctx context.Context, p *plan, directory string) error {
 	// checkLine reports whether a line of the list with name is valid.
 	checkLine := func(name string, invalid *export.LineError) bool {
@@ -104,22 +124,10 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 	if _, err := os.Lstat(filepath.Join(directory, export.IncompleteName)); err == nil {
 		r.addResult(Result{Outcome: OutcomeInvalid, Name: directory, Cause: errors.New("the export did not finish, so its manifest lacks objects")})
 	}
-	markSelected := func(bucket, key string) {
-		for _, selection := range r.options.Include {
-			p.matched[selection] = p.matched[selection] || selection.Includes(bucket, key)
-		}
-	}
-	addEntry := func(entry *export.ManifestEntry) {
-		markSelected(entry.Bucket, entry.Key)
-		if p.buckets[entry.Bucket] == nil {
-			p.buckets[entry.Bucket] = &export.BucketEntry{Bucket: entry.Bucket}
-		}
-		r.updateSummary(func(s *Summary) { s.Selected.add(entry.Size) })
-	}
 	err := readListFile(directory, export.ManifestName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.ManifestEntry, invalid *export.LineError) error {
 			if checkLine(export.ManifestName, invalid) && r.isSelected(entry.Bucket, entry.Key) {
-				addEntry(entry)
+				r.addEntry(p, entry)
 			}
 			return ctx.Err()
 		})
@@ -127,19 +135,13 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 	if err != nil {
 		return err
 	}
-	if p.versions[directory], err = r.readVersionList(ctx, directory); err != nil {
+	if err := r.readVersionList(ctx, p, directory); err != nil {
 		return err
-	}
-	for _, entries := range p.versions[directory] {
-		p.hasVersions[entries[0].Bucket] = true
-		for _, entry := range entries {
-			addEntry(entry)
-		}
 	}
 	err = readListFile(directory, export.BucketListName, func(list io.Reader) error {
 		return export.ReadList(list, func(entry *export.BucketEntry, invalid *export.LineError) error {
-			if checkLine(export.BucketListName, invalid) && (p.buckets[entry.Bucket] != nil || r.isSelected(entry.Bucket, "")) {
-				markSelected(entry.Bucket, "")
+			if checkLine(export.BucketListName, invalid) && (p.buckets[entry.Bucket] != nil || p.hasVersions[entry.Bucket] || r.isSelected(entry.Bucket, "")) {
+				r.markSelected(p, entry.Bucket, "")
 				p.buckets[entry.Bucket] = entry
 			}
 			return nil
@@ -149,6 +151,7 @@ func (r *Importer) planExport(ctx context.Context, p *plan, directory string) er
 		return err
 	}
 	return readListFile(directory, export.RecordListName, func(list io.Reader) error {
+		p.isQuarantine = true
 		return export.ReadList(list, func(entry *export.RecordEntry, invalid *export.LineError) error {
 			if !checkLine(export.RecordListName, invalid) {
 				return nil

@@ -66,16 +66,21 @@ func (b *batchWriter) writeBuckets(entries []*replica.LocalEntry) error {
 	return b.writer.WriteBuckets(buckets)
 }
 
-// writeEntry writes an intact object to the manifest, and anything else to the record list.
+// writeEntry writes an intact object to the manifest, an intact version to the version list, and anything else to the record list.
 func (b *batchWriter) writeEntry(entry *replica.LocalEntry) error {
 	if entry.Damaged {
 		if err := b.recheckDamage(entry); err != nil {
 			return err
 		}
 	}
+	newFile := export.NewObjectFile
 	bucket, object, err := catalog.ReadStoredObject(b, &entry.Record)
+	if err == nil && object == nil {
+		newFile = export.NewVersionFile
+		bucket, object, err = catalog.ReadStoredVersion(&entry.Record)
+	}
 	if err == nil && object != nil {
-		if err = b.writer.WriteObject(bucket, object, b.newContentReader(entry, nil)); err == nil {
+		if err = b.writer.WriteFile(newFile(bucket, object), b.newContentReader(entry, nil)); err == nil {
 			return nil
 		}
 	}

@@ -268,3 +268,17 @@ func TestReportNamesTheQuarantineUntilItIsDeleted(t *testing.T) {
 		require.Empty(t, h.getReport(0).QuarantineDirectory)
 	})
 }
+
+func TestQuarantineListsNoncurrentVersionsForAnImport(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 1, ManualRepair: true}, func(t *testing.T, h *harness) {
+		h.putObject("key", []byte("null version"))
+		require.NoError(t, h.Nodes[0].GetCatalog().EnableVersioning(t.Context(), testcluster.NewRootCaller(), "tiles"))
+		h.putObject("key", []byte("current"))
+		require.NoError(t, h.quarantineAll())
+		saved := h.readQuarantine()
+		require.Equal(t, "current", string(saved["object tiles/key"].Body))
+		noncurrent := saved["version tiles/key?versionId=null"]
+		require.Equal(t, "null version", string(noncurrent.Body))
+		require.Equal(t, map[string]string{"stain": "DAPI"}, noncurrent.Object.Tags)
+	})
+}

@@ -21,7 +21,7 @@ type QuarantinedRecord struct {
 	// RecordEntry has only Kind, Name, Path and Size for a line of a manifest. Name is the record's key
 	// without its first byte, and for an object BUCKET/KEY.
 	export.RecordEntry
-	// Object is the line of a manifest, or nil.
+	// Object is the line of a manifest or a version list, or nil.
 	Object *export.ManifestEntry
 	Body   []byte
 }
@@ -56,6 +56,13 @@ func (n *Node) ReadQuarantine() (records []QuarantinedRecord) {
 			require.Nil(t, invalid)
 			described := export.RecordEntry{Kind: catalog.KindObject, Name: entry.Bucket + "/" + entry.Key, Path: entry.Path, Size: entry.Size}
 			return addRecord(QuarantinedRecord{RecordEntry: described, Object: entry})
+		}))
+		versionList := bytes.NewReader(readOptionalFile(path.Join(directory, export.VersionListName)))
+		require.NoError(t, export.ReadList(versionList, func(entry *export.VersionEntry, invalid *export.LineError) error {
+			require.Nil(t, invalid)
+			name := entry.Bucket + "/" + entry.Key + "?versionId=" + entry.VersionID
+			described := export.RecordEntry{Kind: catalog.KindVersion, Name: name, Path: entry.Path, Size: entry.Size}
+			return addRecord(QuarantinedRecord{RecordEntry: described, Object: &entry.ManifestEntry})
 		}))
 		recordList := bytes.NewReader(readOptionalFile(path.Join(directory, export.RecordListName)))
 		require.NoError(t, export.ReadList(recordList, func(entry *export.RecordEntry, invalid *export.LineError) error {
