@@ -29,10 +29,12 @@ type readWindow struct {
 	activeCount atomic.Int64
 	// finishedCount and totalDelay are those of the current interval.
 	finishedCount, totalDelay atomic.Int64
+	// meanFinishedCount is a moving average for one overloadInterval.
+	meanFinishedCount atomic.Int64
 
 	// Only the monitor uses these. contraryCount is the number of intervals in a row that contradict isOverloaded.
-	meanFinishedCount int64
-	contraryCount     int
+	intervalStart time.Time
+	contraryCount int
 }
 
 // admitRead must be followed by finishRead, unless it returns an error.
@@ -53,26 +55,38 @@ func (w *readWindow) finishRead(delay time.Duration) {
 	w.activeCount.Add(-1)
 	w.finishedCount.Add(1)
 	w.totalDelay.Add(int64(delay))
+	w.tryAdmitWaitingRead()
 }
 
-// advance takes each tick, and reports whether isOverloaded has changed.
-func (w *readWindow) advance(tick int64) (hasChanged bool) {
-	hasChanged = tick%countTicks(overloadInterval) == 0 && w.endInterval()
-	for !w.isOverloaded.Load() || w.activeCount.Load() < minWindowSize+w.meanFinishedCount {
-		select {
-		case w.admissions <- struct{}{}:
-			w.activeCount.Add(1)
-		default:
-			return hasChanged
-		}
+// tryAdmitWaitingRead may exceed the window by one read for each concurrent call.
+func (w *readWindow) tryAdmitWaitingRead() bool {
+	if w.isOverloaded.Load() && w.activeCount.Load() >= minWindowSize+w.meanFinishedCount.Load() {
+		return false
+	}
+	select {
+	case w.admissions <- struct{}{}:
+		w.activeCount.Add(1)
+		return true
+	default:
+		return false
+	}
+}
+
+// advance takes each tick, and reports whether isOverloaded has changed. It does not count ticks, because a starved
+// process has few of them.
+func (w *readWindow) advance() (hasChanged bool) {
+	if elapsed := time.Since(w.intervalStart); elapsed >= overloadInterval {
+		hasChanged, w.intervalStart = w.endInterval(elapsed), time.Now()
+	}
+	for w.tryAdmitWaitingRead() {
 	}
 	return hasChanged
 }
 
-func (w *readWindow) endInterval() (hasChanged bool) {
+func (w *readWindow) endInterval(elapsed time.Duration) (hasChanged bool) {
 	count, isOverloaded := w.finishedCount.Swap(0), w.isOverloaded.Load()
 	delay := time.Duration(w.totalDelay.Swap(0) / max(1, count))
-	w.meanFinishedCount = (w.meanFinishedCount + count) / 2
+	w.meanFinishedCount.Store((w.meanFinishedCount.Load() + count*int64(overloadInterval)/int64(elapsed)) / 2)
 	isContrary, neededCount := delay > overloadDelay, overloadIntervalCount
 	if isOverloaded {
 		isContrary, neededCount = delay < normalDelay, normalIntervalCount

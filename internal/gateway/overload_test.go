@@ -15,7 +15,6 @@ import (
 // simulatedLink is a readWindow in front of a FIFO queue that serves linkRate reads a second, in virtual time.
 type simulatedLink struct {
 	window readWindow
-	tick   int64
 	reads  sync.WaitGroup
 
 	mutex    sync.Mutex
@@ -57,8 +56,7 @@ func (l *simulatedLink) offerReads(rate int64, duration time.Duration) (ended re
 			l.reads.Go(l.sendRead)
 		}
 		time.Sleep(tickInterval)
-		l.tick++
-		l.window.advance(l.tick)
+		l.window.advance()
 		synctest.Wait()
 	}
 	l.mutex.Lock()

@@ -155,7 +155,7 @@ func (g *Gateway) runMonitor() {
 		}
 		tick := g.tick.Add(1)
 		g.addCredit(creditPerTick)
-		if g.reads.advance(tick) {
+		if g.reads.advance() {
 			g.options.Logger.Warn("overload", "is_overloaded", g.reads.isOverloaded.Load())
 		}
 		for _, n := range g.getNodes() {
