@@ -19,7 +19,7 @@ const (
 	transferSilenceTimeout = 20 * time.Second
 	// A read is overdue after overdueDelay plus the silence limit, and a write after twice that.
 	overdueDelay = 160 * time.Millisecond
-	// busyNodeFactor multiplies that time while the node answers other requests.
+	// busyNodeFactor multiplies that time while the node answers other requests, and is not slower than the others.
 	busyNodeFactor = 5
 	// A request retries after maxRefusalRetryCount refusals of current nodes, which is a minority of seven. After
 	// refusalRetryDuration it retries only the first, so that a cluster without a majority is reported in time.
@@ -89,7 +89,7 @@ func (x *exchange) mustLeaveSilentNode(waitedTicks int64) bool {
 // mustLeaveSlowNode is for a node that answers its probes, but may have lost its peers or its disk.
 func (x *exchange) mustLeaveSlowNode(waitedTicks int64) bool {
 	n := x.node
-	overdueTicks := countTicks(overdueDelay) + n.silenceLimit.Load()
+	overdueTicks := countTicks(overdueDelay) + min(n.silenceLimit.Load(), n.getEarlySilenceLimit())
 	if x.isWrite {
 		overdueTicks *= 2
 	}
@@ -103,7 +103,7 @@ func (x *exchange) mustLeaveSlowNode(waitedTicks int64) bool {
 	case x.hasLeftSlowNode || x.download.hasStarted && x.download.length > record.MaxBodySize || x.isWrite && !x.isTileWrite():
 		// A node paces scans, and a copy takes as long on any other.
 		return false
-	case x.gateway.tick.Load()-n.successTick.Load() < overdueTicks && waitedTicks < busyNodeFactor*overdueTicks:
+	case !n.speed.isReduced() && x.gateway.tick.Load()-n.successTick.Load() < overdueTicks && waitedTicks < busyNodeFactor*overdueTicks:
 		return false
 	}
 	x.hasLeftSlowNode = x.gateway.retryBudget.tryWithdraw(retryCost)

@@ -46,12 +46,14 @@ type speed struct {
 	penalty      float64
 }
 
+func (s *speed) isReduced() bool { return s.avoidedShare.Load() > 0 }
+
 func (s *speed) getShare() float64 { return 1 - float64(s.avoidedShare.Load())/(1<<32) }
 
 // getEarlySilenceLimit returns the ticks of silence after which a read leaves the node within the retry budget. The
 // silence limit of a slow node grows with its pauses.
 func (n *node) getEarlySilenceLimit() int64 {
-	if n.speed.avoidedShare.Load() == 0 {
+	if !n.speed.isReduced() {
 		return math.MaxInt64
 	}
 	return countTicks(time.Duration(n.gateway.lateLimit.Load())) + 1

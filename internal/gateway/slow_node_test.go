@@ -194,3 +194,23 @@ func TestManyFalseFailoversRaiseTheSilenceLimit(t *testing.T) {
 	x.gateway.tick.Store(100 + countTicks(maxSilence))
 	require.True(t, x.mustLeaveSilentNode(countTicks(maxSilence)))
 }
+
+func TestReadLeavesANodeSoonerOnceThatIsKnownToBeSlow(t *testing.T) {
+	x, other := newSilentRouter(t, 3)
+	g, n, waitedTicks := x.gateway, x.node, countTicks(overdueDelay)+3
+	g.addCredit(maxRetryCredit)
+	g.lateLimit.Store(int64(2 * tickInterval))
+	other.responseTick.Store(102)
+	// Its pauses have raised its silence limit, and it still finishes other requests.
+	n.setSilenceLimit(countTicks(maxSilence))
+	n.storeTick(&n.successTick)
+	require.False(t, x.mustLeaveSilentNode(3) || x.mustLeaveSlowNode(waitedTicks))
+
+	n.speed.avoidedShare.Store(1 << 31)
+	require.True(t, x.mustLeaveSilentNode(3))
+	require.True(t, x.mustLeaveSlowNode(waitedTicks))
+
+	g.retryBudget.credit.Store(0)
+	x.hasLeftSlowNode = false
+	require.False(t, x.mustLeaveSilentNode(3) || x.mustLeaveSlowNode(waitedTicks))
+}
