@@ -25,7 +25,7 @@ of its body, each round and its sync, so it took longer than its own window of h
 **The limit follows that delay, not the latency of reads.** The earlier attempt could not tell a busy CPU from a slow disk or peer, and fell to nothing. Here one goroutine signals an eventfd and waits for it in the
 network poller, only while 16 or more reads are in progress. Sending, refusals and the work for peers all lengthen that wait, so none of them needs an account of its own.
 
-**The ratio of the arrivals decides who yields.** Up to one write for four reads, the reads do, and above it the writes, as before. A node does not know its highest rate, so it cannot reserve a rate.
+**The ratio of offered reads to writes [decides who yields](#who-yields).** A node does not know its highest rate, so it cannot reserve a rate.
 
 | Rule | Without it |
 |---|---|
@@ -45,16 +45,28 @@ Rejected without a trial:
 | `runtime.Gosched`, a timer, or the runtime's count of runnable goroutines as the signal | They miss the sockets that are still in epoll. |
 | Cheaper refusals | They are about an eighth of the profile, mostly one read and one write of the socket. |
 
-## The price
+## Who yields
 
-Tile writes at the lab's share take about three quarters of the CPU time, and refusing 9,000 connections once a second takes half a core. On so few cores little remains for reads.
-An overload of the 10:1 mix now also falls on the reads. One run each, with three nodes on two cores:
+Tile writes at the lab's share take about 70% of the CPU time, and refusing 9,000 connections once a second takes up to half a core. So the target leaves a node on few cores little for reads, and a fixed
+half of the CPU time for writes would miss it. The first version put writes first from four reads for each. That also covered an overload of the 10:1 mix, and nearly stopped its viewers.
 
-| Offered per second | Before: GET/s, PUT/s | After |
-|---|---|---|
-| 7,000 GETs and 700 PUTs | 6,487 and 79 | 423 and 421 |
-| 3,000 GETs and 1,200 PUTs | 2,962 and 424 | 3,104 and 225 |
+Three nodes on two cores were offered 7,000 GETs and 700 PUTs a second, 1.7 times their highest rate. The last three rows ran at a load average above 500, with 1.6 to 1.85 of those cores.
 
-That is the choice: a refused read is repeated, and a camera's refused tile may be lost. A rule that gives reads more once writes are refused anyway was rejected on paper, because one short stall would keep it in force.
+| Rule for 4 to 12 reads per write | GET/s | PUT/s | GET p99, s |
+|---|--:|--:|--:|
+| Writes yield to slow reads, without a limit | 6,487 | 79 | 2.2 |
+| Writes come first | 423 | 421 | 2.9 |
+| Their window is an eighth unless eight reads finish for each | 1,086 | 318 | 1.3 |
+| **It admits one at a time unless eight reads finish for each** | 1,650; 1,922 | 185; 218 | 1.3; 1.3 |
+| The same with a delay of 75 ms, for larger batches | 2,321; 2,060 | 213; 173 | 2.3; 2.7 |
+
+An eighth of the window hardly slows writes once their steps are short. The simulation, whose refusals are free, serves 90% of the highest rate of both.
+With 3,000 GETs and 1,200 PUTs a second, where the writes yield as before, no GET was refused.
+
+The offered reads are the finished ones, or the length of their queue. Counting arrivals was the first form, but it costs each read an atomic addition, and
+connections that are refused together arrive together. Counting the reads in progress too made slow reads look like many, and took their priority beside large writes.
+
+A closed loop of 900 connections is near the limit's threshold. In turns of 1.5 s it served 2,629 requests a second of the mix, against 2,777 without the limit, with overlapping ranges.
+A limit that waited until a request was near its refusal served 2,727, but five requests failed, so it was not kept.
 
 With the disks as the limit (`cold.sh`, three nodes, `LOAD=1000 PUT_PERCENT=1`, one run) no PUT was refused, and the slowest GET that was served took 1.92 s.
