@@ -120,3 +120,32 @@ Percent of a cold GET on one node, which costs 0.86:
 
 A tile from a peer's disk cost 3.13 (2.75–3.75) on both nodes together, against 3.72 (3.42–4.37), with two busy cores and all reads forced to peers.
 Of that, the sockets between the peers are about 30%, AES-GCM 15%, and the scheduler with its monitor 14%. No copy in user space remains.
+
+## The three targets that stay missed
+
+The targets are 0.65, 0.67 and 0.85 times the CPU time of 993034b, and the ratios on an idle machine were 0.76, 0.77 and 0.93. A second engineer, also a model, measured again on two cores of a busy one,
+with three nodes, or one for cold tiles, and six turns. Each sample of one second's profile counts for one part, in percent.
+
+| | Cold | In the tile cache | Beyond it |
+|---|--:|--:|--:|
+| Core-seconds per GB of 993034b | 1.00 (0.82–1.06) | 0.68 (0.63–0.72) | 0.85 (0.72–0.99) |
+| Now | 0.83 (0.79–0.91) | 0.58 (0.53–0.61) | 0.79 (0.63–0.95) |
+| TCP on loopback, its timers, and waking the receiver | 27 | 41 | 30 |
+| Copying into the socket, or passing it pages | 15 | 19 | 12 |
+| Reading the page cache | 6 | 3 | 20 |
+| Direct reads, with `open` | 9 | | |
+| CRC-32C | 13 | 1 | 5 |
+| Choosing a copy, and the disk's queue | 7 | | |
+| The quorum | 4 | 8 | 7 |
+| The scheduler, the collector and page faults | 5 | 9 | 10 |
+| HTTP, the signature and all else; no function has over 1.4 | 14 | 19 | 16 |
+
+From the idle machine's ratios, each target needs 9 to 14% less. What could give that, and why it was not built:
+
+| Row | Means | Gain | Obstacle |
+|---|---|---|---|
+| Cold | Send from the arena by reference | Up to 15% | The throwaway patch reused buffers that a socket could still read. The safe form gained 5%, and `MSG_ZEROCOPY` copies on loopback, so it needs real network cards to be measured. |
+| Cold | A vector CRC | 5% | `klauspost/crc32` is still at 1.3.0, without one for this polynomial. Another polynomial changes the disk format and the checksums that peers share. |
+| In the tile cache | Huge pages | 13%, measured above | A request's page fault could wait for the kernel to compact memory, and each slow client could pin 2 MiB. The lab would gain that on about a third of its reads. |
+| Beyond it | Page cache reads that do not tell the Go scheduler | At most 5%, estimated | `RWF_NOWAIT` can block on recent kernels. A hung disk would then stop the next garbage collection, and so the node. |
+| Beyond it | A mapping instead of `pread` | At most 9%, the lookup of each page | A page fault on a hung disk has the same effect. Much of that cost belongs to tmpfs. |

@@ -12,6 +12,8 @@ const (
 	// A sample is congested if a ready socket waits for over maxSchedulingDelay. With less than minBusyCPUTime the delay is
 	// due to other processes, and fewer reads would not shorten it.
 	maxSchedulingDelay, minBusyCPUTime = 25 * time.Millisecond, 5 * time.Millisecond
+	// Up to maxSingleDelay an adjacent sample must exceed maxRepeatedDelay too, because a thread that loses its CPU delays only one.
+	maxRepeatedDelay, maxSingleDelay = 5 * time.Millisecond, 200 * time.Millisecond
 	// maxCPUTimePerRead guarantees the reads a minimum rate if other work saturates the CPUs.
 	maxCPUTimePerRead = 3 * time.Millisecond
 
@@ -54,17 +56,20 @@ func (b *Budget) isBelowReadLimit() bool {
 
 // sampleLoad returns when the reads are below minReadLimit, and none is queued.
 func (b *Budget) sampleLoad() {
+	var previousDelay time.Duration
 	for isSampling := true; isSampling; {
 		startTime, startCPUTime := time.Now(), b.Sampler.GetCPUTime()
 		time.Sleep(sampleInterval)
 		delay := b.Sampler.MeasureSchedulingDelay()
+		isDelayed := delay > maxSingleDelay || max(delay, previousDelay) > maxSchedulingDelay && min(delay, previousDelay) > maxRepeatedDelay
+		previousDelay = delay
 		cpuTime := b.Sampler.GetCPUTime() - startCPUTime
 
 		b.mutex.Lock()
 		count := b.countActiveReads()
 		// A few reads are no overload, unless writes queue because of them.
 		isOverloaded := float64(count) >= min(b.readLimit.maxCount, minWindowBytes/requestWorkBytes) || b.queues[classNewWrite].Len() > 0
-		isCongested := delay > maxSchedulingDelay && cpuTime >= minBusyCPUTime && isOverloaded && !b.hasManyWrites()
+		isCongested := isDelayed && cpuTime >= minBusyCPUTime && isOverloaded && !b.hasManyWrites()
 		b.readLimit.addSample(time.Since(startTime), cpuTime, count, isCongested)
 		isSampling = count >= minReadLimit || b.queues[classNewRead].Len() > 0
 		b.readLimit.isSampling = isSampling

@@ -131,3 +131,29 @@ func TestDelayByOtherProcessesRefusesNoRead(t *testing.T) {
 	})
 	require.Zero(t, reads.refusedCount)
 }
+
+// stolenTimeSampler is a process on several virtual CPUs, whose host often withholds the one that takes the sample.
+type stolenTimeSampler struct {
+	startTime   time.Time
+	sampleCount int
+}
+
+func (s *stolenTimeSampler) GetCPUTime() time.Duration { return 2 * time.Since(s.startTime) }
+
+func (s *stolenTimeSampler) MeasureSchedulingDelay() (delay time.Duration) {
+	if s.sampleCount++; s.sampleCount%10 == 0 {
+		delay = 2 * maxSchedulingDelay
+	}
+	time.Sleep(delay)
+	return delay
+}
+
+func TestStolenCPUTimeRefusesNoRead(t *testing.T) {
+	reads := workload{class: ClassRead, latency: 60 * time.Millisecond}
+	simulateNode(t, func(n *simulatedNode) {
+		n.budget.Sampler = &stolenTimeSampler{startTime: time.Now()}
+		n.startOpenLoop(&reads, 200*time.Microsecond)
+	})
+	require.Zero(t, reads.refusedCount)
+	require.Less(t, reads.maxDuration, 2*reads.latency)
+}
