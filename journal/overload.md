@@ -31,7 +31,7 @@ network poller, only while 16 or more reads are in progress. Sending, refusals a
 |---|---|
 | The limit grows slowly just after a congestion, and at its full rate only a second later | It swung between 56 and 1,472, and 379 PUTs were refused. A node that waits for its peers looks idle, and admits reads whose sending then fills its next round. |
 | It does not fall while the process hardly ran | A node behind other processes would refuse reads for nothing. Only simulated. |
-| A delay below 200 ms counts only beside another one | A host that withholds one virtual CPU delays single samples. With every tenth one late, the simulation refused 21,200 of 25,000 reads on idle CPUs. |
+| A delay counts only beside another one | A host that withholds one virtual CPU delays single samples. With every tenth one late, the simulation refused 21,200 of 25,000 reads on idle CPUs. |
 | It falls only if it is reached, or 256 reads are in progress, or writes queue | Beside 1,100 slow clients it stayed near 16 without any overload. |
 | Reads keep one for each 3 ms of CPU time, and four for each listing in progress | Work that the limit does not bound would starve them. Only simulated. |
 

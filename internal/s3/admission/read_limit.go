@@ -12,8 +12,8 @@ const (
 	// A sample is congested if a ready socket waits for over maxSchedulingDelay. With less than minBusyCPUTime the delay is
 	// due to other processes, and fewer reads would not shorten it.
 	maxSchedulingDelay, minBusyCPUTime = 25 * time.Millisecond, 5 * time.Millisecond
-	// Up to maxSingleDelay an adjacent sample must exceed maxRepeatedDelay too, because a thread that loses its CPU delays only one.
-	maxRepeatedDelay, maxSingleDelay = 5 * time.Millisecond, 200 * time.Millisecond
+	// An adjacent sample must exceed maxRepeatedDelay too, because a thread that loses its CPU delays only one.
+	maxRepeatedDelay = 5 * time.Millisecond
 	// maxCPUTimePerRead guarantees the reads a minimum rate if other work saturates the CPUs.
 	maxCPUTimePerRead = 3 * time.Millisecond
 
@@ -56,12 +56,12 @@ func (b *Budget) isBelowReadLimit() bool {
 
 // sampleLoad returns when the reads are below minReadLimit, and none is queued.
 func (b *Budget) sampleLoad() {
-	var previousDelay time.Duration
+	previousDelay := maxSchedulingDelay // The first sample counts alone, so that a sudden overload is limited at once.
 	for isSampling := true; isSampling; {
 		startTime, startCPUTime := time.Now(), b.Sampler.GetCPUTime()
 		time.Sleep(sampleInterval)
 		delay := b.Sampler.MeasureSchedulingDelay()
-		isDelayed := delay > maxSingleDelay || max(delay, previousDelay) > maxSchedulingDelay && min(delay, previousDelay) > maxRepeatedDelay
+		isDelayed := max(delay, previousDelay) > maxSchedulingDelay && min(delay, previousDelay) > maxRepeatedDelay
 		previousDelay = delay
 		cpuTime := b.Sampler.GetCPUTime() - startCPUTime
 
