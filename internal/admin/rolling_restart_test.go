@@ -90,7 +90,7 @@ func TestCopyBackFinishesByItselfOnlyIfEachBodyHasASource(t *testing.T) {
 func TestEachDocumentedConditionIsKnownToBlockARestartOrNot(t *testing.T) {
 	blockingCodes := []string{
 		"no_majority", "not_ready", "possible_data_loss", "recovering", "recovery_blocked", "catching_up", "copying_back",
-		"disk_failed", "data_disk_missing", "rebuilding_index",
+		"disk_failed", "data_disk_missing", "rebuilding_index", "member_change", "removed",
 	}
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	require.NoError(t, err)

@@ -17,7 +17,7 @@ func newInitCommand() *cobra.Command {
 		Long: `Write DIR/NAME/plenum.toml for each node, and DIR/env for clients, with fresh secrets.
 
 PORT is the S3 port (9000). The peer port is PORT+100 and the admin port PORT+200.
-The set of names cannot change later; addresses can.`,
+plenum member adds, removes and moves nodes later.`,
 		Example: "  plenum init --dir cluster --node a=10.0.0.1 --node b=10.0.0.2 --node c=10.0.0.3",
 	}
 	directory := command.Flags().String("dir", "", "output `DIR`")

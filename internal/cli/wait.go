@@ -48,7 +48,9 @@ That is never so in a cluster of one or two nodes.`,
 			ctx, cancel = context.WithTimeout(ctx, *timeout)
 			defer cancel()
 		}
-		if blockers := waitForRestartBlockers(ctx, newAdminClient(settings), command.ErrOrStderr()); blockers != "" {
+		if blockers, isRemoved := waitForRestartBlockers(ctx, newAdminClient(settings), command.ErrOrStderr()); isRemoved {
+			return fmt.Errorf("%s has been removed; run the command on a member", settings.Name)
+		} else if blockers != "" {
 			return fmt.Errorf("no other node may be stopped after %s: %s", *timeout, blockers)
 		}
 		fmt.Fprintln(command.OutOrStdout(), "Another node may be stopped.")
@@ -57,14 +59,17 @@ That is never so in a cluster of one or two nodes.`,
 }
 
 // waitForRestartBlockers returns "" once the status has no blockers, or the latest ones when ctx ends.
-func waitForRestartBlockers(ctx context.Context, client *admin.Client, progress io.Writer) (blockers string) {
+func waitForRestartBlockers(ctx context.Context, client *admin.Client, progress io.Writer) (blockers string, isRemoved bool) {
 	var reported string
 	var reportTime time.Time
 	for {
 		status, err := client.GetStatus(ctx)
-		if err == nil {
+		switch {
+		case err == nil && status.IsRemoved:
+			return "", true
+		case err == nil:
 			blockers = strings.Join(status.ListRestartBlockers(), " ")
-		} else if ctx.Err() == nil || blockers == "" {
+		case ctx.Err() == nil || blockers == "":
 			blockers = err.Error()
 		}
 		if blockers != "" && blockers != reported && time.Since(reportTime) >= waitReportInterval {
@@ -72,7 +77,7 @@ func waitForRestartBlockers(ctx context.Context, client *admin.Client, progress 
 			fmt.Fprintln(progress, "Waiting:", blockers)
 		}
 		if blockers == "" || ctxtime.Sleep(ctx, waitPollInterval) != nil {
-			return blockers
+			return blockers, false
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Config struct {
 	MemoryLimit Size       `toml:"memory_limit" comment:"Heap size at which garbage collection intensifies. Not a hard limit."`
 
 	Cluster Cluster           `toml:"cluster" comment:"Identical on all nodes."`
-	Members map[string]string `toml:"members" comment:"The address at which this node reaches each member's peer port. The names are identical on all nodes."`
+	Members map[string]string `toml:"members" comment:"The address at which this node reaches each member's peer port. Keep these names when the members change."`
 	S3      S3                `toml:"s3"`
 	Peer    Peer              `toml:"peer"`
 	Admin   Admin             `toml:"admin"`

@@ -36,10 +36,12 @@ func (m Member) GetPeerAddress() (string, error) {
 	return address, CheckMember(m.Name, address)
 }
 
+func (m Member) isLoopback() bool { return m.Host == "localhost" || net.ParseIP(m.Host).IsLoopback() }
+
 // setListeners makes a member on a loopback address listen only there, and any other on all interfaces.
 func (c *Config) setListeners(member Member) {
 	listenHost, adminHost := "", "127.0.0.1"
-	if member.Host == "localhost" || net.ParseIP(member.Host).IsLoopback() {
+	if member.isLoopback() {
 		listenHost, adminHost = member.Host, member.Host
 	}
 	c.S3.Listen = joinAddress(listenHost, member.Port)
@@ -48,12 +50,14 @@ func (c *Config) setListeners(member Member) {
 }
 
 // DeriveMember returns the configuration of an added member with index and id, among the members with those peer addresses.
-// It has the settings of c, and the default directories for data.
+// It has the settings of c. Only a member on another host than c's gets its directories for data, too.
 func (c *Config) DeriveMember(member Member, index int, id string, addresses map[string]string) *Config {
 	derived, defaults := *c, getDefaults()
 	derived.Name, derived.MemberIndex, derived.MemberID, derived.Members = member.Name, &index, id, addresses
-	derived.Storage.DataDirectory, derived.Storage.BodyDirectories = defaults.Storage.DataDirectory, nil
-	derived.Storage.QuarantineDirectory, derived.Audit.Directory = "", ""
+	if host, _, _ := net.SplitHostPort(addresses[c.Name]); member.isLoopback() || host == member.Host {
+		derived.Storage.DataDirectory, derived.Storage.BodyDirectories = defaults.Storage.DataDirectory, nil
+		derived.Storage.QuarantineDirectory, derived.Audit.Directory = "", ""
+	}
 	derived.setListeners(member)
 	return &derived
 }

@@ -42,6 +42,11 @@ func FindCause(failures []error, causes ...error) error {
 
 // DescribeFailure wraps cause, or ErrNoQuorum if that is nil.
 func (c *Client) DescribeFailure(cause error, succeeded cluster.Set) error {
+	configuration := c.GetConfiguration()
+	voters := configuration.OldVoters
+	if voters.HasMajority(succeeded) {
+		voters = configuration.NewVoters
+	}
 	return fmt.Errorf("%w: %d of %d nodes succeeded and %d are required",
-		cmp.Or(cause, ErrNoQuorum), succeeded.Count(), c.GetConfiguration().GetVoters().Count(), c.GetConfiguration().GetMajoritySize())
+		cmp.Or(cause, ErrNoQuorum), (succeeded & voters).Count(), voters.Count(), voters.Count()/2+1)
 }

@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,12 +100,12 @@ func (c *Cluster) GetConfiguration() cluster.Configuration { return c.GetMembers
 // Size returns the member count.
 func (c *Cluster) Size() int { return c.GetConfiguration().Members.Count() }
 
-// GetName returns the name of member, or "" if that index is vacant.
+// GetName returns the name of member, or a description if that index is vacant.
 func (c *Cluster) GetName(member int) string {
 	if member == c.Self && c.Name != "" {
 		return c.Name
 	}
-	return c.GetLatestMembership().Slots[member].Name
+	return cmp.Or(c.GetLatestMembership().Slots[member].Name, "(removed)")
 }
 
 // ListPeers returns the other members of the latest membership, from the next higher index on, so that members prefer different peers.

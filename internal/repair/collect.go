@@ -389,7 +389,9 @@ func (c *collector) purgeBatch(ctx context.Context, configuration cluster.Config
 		if err == nil {
 			c.tracker.update(func(state *trackedState) { state.counters.TombstonesPurged += int64(len(request.Tombstones)) })
 		}
-		if err == nil || attempt == purgeAttempts || c.cluster.GetConfiguration() != configuration {
+		if c.cluster.GetConfiguration() != configuration {
+			return nil // The members have changed. A later batch has the tombstones that are left.
+		} else if err == nil || attempt == purgeAttempts {
 			return err
 		}
 		for blocked := true; blocked; blocked = c.findBlocker() != "" {

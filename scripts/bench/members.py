@@ -9,6 +9,7 @@ import argparse
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -20,6 +21,7 @@ from typing import Any
 
 BASE_PORT = 19000
 GATEWAY_ADDRESS = f"127.0.0.1:{BASE_PORT + 50}"
+STEP_PATTERN = re.compile(r'"the members are changing".*"number":(\d+)')
 
 
 def wait_until(description: str, condition: Callable[[], object]) -> None:
@@ -91,19 +93,26 @@ class Cluster:
 
     def kill_at_each_step(self, stopped: threading.Event) -> int:
         """Kills and restarts the node that has just taken a step, or another one, and returns the number of kills."""
-        step_counts: dict[int, int] = {}
+        killed_steps: set[str] = set()
         kill_count = 0
         while not stopped.wait(0.02):
             with self.lock:
                 for index in list(self.nodes):
-                    count = (self.directory / f"node-{index}.log").read_text().count('"the members are changing"')
-                    if count > step_counts.get(index, 0):
-                        step_counts[index], victim = count, random.choice([index, random.choice(list(self.nodes))])
-                        self.nodes[victim].kill()
-                        self.nodes[victim].wait()
-                        self.start_node(victim)
+                    steps = set(STEP_PATTERN.findall((self.directory / f"node-{index}.log").read_text()))
+                    if steps - killed_steps:
+                        killed_steps |= steps
+                        self.restart_node(random.choice([index, random.choice(list(self.nodes))]))
                         kill_count += 1
         return kill_count
+
+    def restart_node(self, index: int) -> None:
+        """Kills a node and waits until it serves again, so that only one is down at a time."""
+        log = self.directory / f"node-{index}.log"
+        self.nodes[index].kill()
+        self.nodes[index].wait()
+        start_count = log.read_text().count('"msg":"serving"')
+        self.start_node(index)
+        wait_until("the killed node serves", lambda: log.read_text().count('"msg":"serving"') > start_count)
 
 
 def change_members(cluster: Cluster, started: float) -> None:
