@@ -11,13 +11,19 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"plenum/internal/ctxtime"
 	"plenum/internal/store/filecache"
 	"plenum/internal/store/lifecycle"
 )
+
+// A list of the tables of a billion keys allocates megabytes, and each compaction asks for one. So listing takes at
+// most one part in listingTimeDivisor of the time. Meanwhile only the keys of the replaced tables are declined.
+const listingTimeDivisor, maxRefreshPause = 200, time.Second
 
 // Options configure a Finder.
 type Options struct {
@@ -125,7 +131,8 @@ func (f *Finder) Find(key []byte, keyHash uint64, mayWait bool, visit func(value
 // Run follows the tables of db until ctx ends.
 func (f *Finder) Run(ctx context.Context, db *pebble.DB) {
 	for ctx.Err() == nil {
-		f.Refresh(ctx, db)
+		listingTime := f.Refresh(ctx, db)
+		_ = ctxtime.Sleep(ctx, min(listingTimeDivisor*listingTime, maxRefreshPause))
 		select {
 		case <-f.view.Load().changes[0].flushed:
 		case <-f.refreshDue:
@@ -135,12 +142,14 @@ func (f *Finder) Run(ctx context.Context, db *pebble.DB) {
 }
 
 // Refresh is one step of Run. It lists the tables, and loads the new ones.
-func (f *Finder) Refresh(ctx context.Context, db *pebble.DB) {
+func (f *Finder) Refresh(ctx context.Context, db *pebble.DB) (listingTime time.Duration) {
+	started := time.Now()
 	// The flushes are read first, so that the list has their tables.
 	previous := f.view.Load()
 	flushedCount := slices.IndexFunc(previous.changes, func(changes changeSet) bool { return !changes.isFlushed() })
 	runs := f.listRuns(db, previous.runs)
 	f.updateView(func(next *view) { next.runs, next.changes = runs, slices.Clone(next.changes[flushedCount:]) })
+	listingTime = time.Since(started)
 	tables := slices.Concat(runs...)
 	var loadedBytes int64
 	for _, t := range tables {
@@ -153,6 +162,7 @@ func (f *Finder) Refresh(ctx context.Context, db *pebble.DB) {
 		}
 	}
 	f.loadedBytes.Store(loadedBytes)
+	return listingTime
 }
 
 // listRuns returns the runs of db, or nil after an error. It reuses the tables of previous.
