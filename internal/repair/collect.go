@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -65,6 +64,7 @@ type collector struct {
 	// nextFullSweep is the time from which a sweep may list all tombstones again.
 	nextFullSweep time.Time
 	pacer         scheduler.Pacer
+	outages       outageTracker
 	// keys has the latest keys that are due. A million separate strings would double the work of a garbage collection.
 	keys strings.Builder
 }
@@ -125,6 +125,7 @@ func (r *Repairer) runCollection(ctx context.Context) {
 	for delay := r.options.CollectInterval; ctxtime.Sleep(ctx, delay) == nil; {
 		started := time.Now()
 		c.listingTime = 0
+		c.outages.observe(c.selectAbsent(), c.selectCatchingUp())
 		blocker := c.findBlocker()
 		if blocker != "" {
 			// An outage does not count as a stall, so each writer still goes first.
@@ -138,48 +139,6 @@ func (r *Repairer) runCollection(ctx context.Context) {
 		// The scheduler paces the batches. Listing millions of tombstones takes at most half of the time.
 		delay = max(r.options.CollectInterval-time.Since(started), min(c.listingTime, r.options.TombstoneGrace))
 	}
-}
-
-func (c *collector) findBlocker() string {
-	blocking := cluster.NewSet(c.puller.SelectPeers(func(peer pull.Peer) bool { return !peer.IsVoter() })...)
-	if !c.isVoting() {
-		blocking.Add(c.cluster.Self)
-	}
-	if blocking == 0 {
-		blocking = c.selectMembersThatLackObjects()
-	}
-	if blocking == 0 {
-		return ""
-	}
-	return fmt.Sprintf("Tombstones are kept until all members vote and have caught up. Waiting for %s.", c.joinNames(blocking))
-}
-
-// selectMembersThatLackObjects returns those whose catch-up goes before collection. A member that only trails deletes
-// is not among them: the first step sends it the tombstones that it lacks, and each step waits for it.
-func (c *collector) selectMembersThatLackObjects() (lacking cluster.Set) {
-	statuses := c.puller.GetPeers()
-	isCatchingUp := func(peer pull.Peer) bool { return peer.IsReachable() && peer.Status.CatchingUp }
-	if !c.isCatchingUp() && !slices.ContainsFunc(statuses[:], isCatchingUp) {
-		return 0
-	}
-	local, _ := c.getLocalStatus(context.Background()) // A store never fails this call.
-	local.CatchingUp, statuses[c.cluster.Self].Status = c.isCatchingUp(), local
-	currentObjectCount := uint64(math.MaxUint64)
-	for _, peer := range statuses {
-		if peer.IsReachable() && !isCatchingUp(peer) {
-			currentObjectCount = min(currentObjectCount, peer.Status.ObjectCount)
-		}
-	}
-	for member, peer := range statuses {
-		if isCatchingUp(peer) && peer.Status.ObjectCount < currentObjectCount {
-			lacking.Add(member)
-		}
-	}
-	return lacking
-}
-
-func (c *collector) setBlocker(blocker string) {
-	c.tracker.update(func(state *trackedState) { state.collectionBlocker = blocker })
 }
 
 // getTakeoverDelay returns how long the collection of writer's tombstones must

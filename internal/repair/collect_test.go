@@ -321,3 +321,23 @@ func TestCollectionWaitsWhileAMemberCatchesUpWithObjects(t *testing.T) {
 		h.WaitUntilCollected()
 	})
 }
+
+// The returning member has more objects than the others, and yet lacks some.
+func TestCollectionWaitsForTheCatchUpAfterAnOutage(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3}, func(t *testing.T, h *harness) {
+		objects := h.newItems(0, 5000, 1)
+		h.write(h.getMembers(), objects...)
+		h.Nodes[2].Kill()
+		h.write([]int{0, 1}, append(h.newItems(5000, 2000, 1), h.newTombstones(objects...)...)...)
+		time.Sleep(time.Minute)
+		fetches, confirms := h.Hold(testcluster.Requests("Fetch").From(2)), h.Hold(testcluster.Requests("Confirm"))
+		h.Nodes[2].Start()
+		h.WaitUntil("the last member catches up", func() bool { return h.getReport(2).Phase == repair.PhaseCatchingUp })
+		time.Sleep(12 * time.Second)
+		require.Contains(t, h.getReport(0).CollectionBlocker, "node02")
+		require.Empty(t, confirms.GetMessages())
+		fetches.Release()
+		confirms.Release()
+		h.WaitUntilCollected()
+	})
+}
