@@ -45,6 +45,7 @@ func (c *Catalog) waitForMassDelete(ctx context.Context, caller *Caller, keyCoun
 	if keyCount < scheduler.MinMassDeleteKeys {
 		return nil
 	}
+	c.coordinator.GetScheduler().PaceDeletes(ctx, keyCount)
 	return c.coordinator.WaitForScheduler(caller.labelContext(ctx), scheduler.ClassMassDelete, scheduler.Cost{Records: keyCount})
 }
 

@@ -14,7 +14,6 @@ import (
 	"plenum/internal/quorum"
 	"plenum/internal/record"
 	"plenum/internal/replica"
-	"plenum/internal/scheduler"
 	"plenum/internal/wire"
 )
 
@@ -28,9 +27,6 @@ const (
 	expiryPageSize = 2000
 	// maxExpiryBatches bounds the batches of deletes in flight, each of which takes six round trips.
 	maxExpiryBatches = 6
-	// maxExpiryRateBesideReads, in objects per second, deletes the lab's day in half an hour. The scheduler alone would let
-	// expiry take most of the idle CPU time of every member.
-	maxExpiryRateBesideReads = 70_000
 	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
 	maxExpiryBatchBytes = 64 << 30
 )
@@ -206,7 +202,6 @@ func (e *expirer) runTurn(
 		isFinished bool
 	}
 	var batches []*batch
-	var pacer scheduler.Pacer
 	deletes, untilFailure := errgroup.WithContext(ctx)
 	deletes.SetLimit(maxExpiryBatches)
 	bucket, err := e.readVersionedBucket(ctx, rules.getScope())
@@ -223,7 +218,7 @@ func (e *expirer) runTurn(
 			continue
 		}
 		batches = append(batches, next)
-		pacer.Wait(untilFailure, e.coordinator.GetScheduler(), len(expired)+len(removals), maxExpiryRateBesideReads)
+		e.coordinator.GetScheduler().PaceDeletes(untilFailure, len(expired)+len(removals))
 		deletes.Go(func() error {
 			if err := e.removeExpiredVersions(ctx, rules, bucket, removals); err != nil {
 				return err

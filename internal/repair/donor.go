@@ -7,6 +7,7 @@ import (
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
+	"plenum/internal/scheduler"
 )
 
 // GetReplica returns the local replica as peers must see it: their background work
@@ -48,6 +49,9 @@ func (p reportingReplica) Apply(ctx context.Context, request *replica.ApplyReque
 					origin.Member, origin.Epoch.Incarnation, replica.ErrFenced)
 			}
 		}
+	}
+	if count := len(request.Items); count >= scheduler.MinMassDeleteKeys && request.Items[0].Tombstone && request.Items[count-1].Tombstone {
+		p.repairer.cluster.Scheduler.ObservePeerDeletes(count)
 	}
 	return p.Replica.Apply(ctx, request)
 }

@@ -25,3 +25,20 @@ func TestPacerLimitsTheRateOnlyBesideReads(t *testing.T) {
 		require.Equal(t, 500*time.Millisecond, timeSteps())
 	})
 }
+
+func TestDeletesOfPeersDelayThoseOfThisNodeByAtMostASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(Options{})
+		for _, c := range []struct {
+			peerKeyCount int
+			expected     time.Duration
+		}{{maxDeleteRateBesideReads / 2, 500 * time.Millisecond}, {10 * maxDeleteRateBesideReads, time.Second}} {
+			time.Sleep(time.Minute)
+			s.ObserveRead()
+			s.ObservePeerDeletes(c.peerKeyCount)
+			started := time.Now()
+			s.PaceDeletes(t.Context(), 1000)
+			require.Equal(t, c.expected, time.Since(started))
+		}
+	})
+}

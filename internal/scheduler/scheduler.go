@@ -34,6 +34,7 @@ type Scheduler struct {
 	readsEnd atomic.Int64
 	// permits has an element for each running Task.
 	permits chan struct{}
+	deletes Pacer
 
 	// mutex guards the rest. Tile reads do not take it.
 	mutex sync.Mutex
