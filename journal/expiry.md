@@ -251,6 +251,7 @@ pulled their tombstones, at a higher cost than that of the applies which they ha
 No rule of the protocol needs that stop. Its first step sends a member the tombstones that it lacks, and the epochs fence a pull that is in flight. So only the schedule changed, and the models did not.
 
 - **Collection waits only for a catch-up of objects.** A member that trails deletes has more objects than the current ones, and one that returns from an outage has fewer. Never waiting would let 40 million tombstones compete with the restoring of a copy.
+  The counts alone were not enough, since an outage of the lab misses about as many deletes as writes. So a catch-up after 30 s of absence also goes first.
 - **A batch waits up to 2 s** for the voters that are not hung. The last purge needs the slowest member anyway, so running ahead of it gains nothing.
 - **Sweeps of a stalled backlog are rare.** Each member listed all tombstones every 2 s while the first one stayed, which is when a member is already short of CPU time. That now takes at most 1/40 of the time.
   Otherwise a member lists only the versions of its own new tombstones.

@@ -19,8 +19,8 @@ objects and 470,000 body files, and measured where that was possible.
 
 - **The slot table** has 119 keys in a slot at a billion. A slot differs between members only while a write to it is in flight, which depends on the write rate and not on the key count. The guess that a start still scans all records for 100 s
   was out of date: only the loss of the slot file does that.
-- **The runs** are a million nodes of 112 bytes, which load in about 0.2 s (`BenchmarkLoadRuns`).
-- **The block cache** must hold the index blocks, a 64th of the tables. That is the default limit of 1 GiB at a billion objects, so memory stops growing there.
+- **The runs** are a million, which load in about 0.1 s (`BenchmarkLoadRuns`).
+- **The block indexes and filters** of [point lookups](point-lookups.md) take about 380 MB at a billion objects, by calculation. They may take half of `index_cache_size`, and Pebble answers for the tables beyond that.
 - **The log rewrite** copies one decision for each dead one, at any size. A cycle takes 21 hours at the lab's load, and the log up to 310 GB.
 
 ## Measurements
@@ -52,7 +52,25 @@ So the misses are probably real: 1.7 times the p99, and 1/1.33 of the PUT rate. 
 
 The start is linear in the files, and most of it is `stat`. The last row suggests 2 to 3 s for 470,000. With 20,000 files the cache of descriptors still has 40% of them.
 
+## The second round
+
+The p99 grew with the index because of garbage: every lookup that missed the block cache allocated a block, and each collection marked that cache and the runs. [point-lookups.md](point-lookups.md) has the changes.
+The PUT rate also gained from the [table bounds](catch-up.md), which were not measured apart here. One node on four vCPUs and tmpfs had the load of `growth.sh`. Each run was a new process, whose load began at its start. The sizes alternated.
+
+| Build | Objects | GET p99, ms | In the first 5 s | Thousand PUT/s | µs of CPU for a request | Start, s | Peak MiB |
+|---|--:|---|---|---|---|---|--:|
+| cd7384f, one run | 6 million | 5.4 | 2.3 | 39 | 178 | 0.58 | 979 |
+| | 60 million | 32.8 | 12.0 | 33 | 202 | 0.61 | 1,105 |
+| New | 6 million | 2.2, 18.4, 1.5 | 2.1, 46, 1.8 | 37, 37, 38 | 159, 138, 153 | 0.60, 0.61, 0.53 | 814 |
+| | 60 million | 2.9, 1.8, 1.8 | 2.4, 1.4, 1.6 | 40, 39, 33 | 172, 156, 157 | 0.72, 0.73, 0.68 | 886 |
+
+The medians meet the limit of 1.25 times, and the first pair misses it with 1.29. Other jobs kept the machine's remaining 22 vCPUs busy. That probably explains the 18.4 ms, so the 32.8 ms of the one old run may be too high as well.
+
+With 470,000 cached files in one directory, a start on eight vCPUs took 2.15, 1.98 and 2.17 s, and 1.79, 1.79 and 1.74 s once it neither sorted through pointers nor locked twice for each intact file. On two busy vCPUs it takes about 4 s.
+Of its CPU time, `stat` is 1.6 s on all cores. Two listings, the files' usage from the index, and the rest take 0.4 s each on one core. Several disks list at the same time. The GET p99 with that many files was not measured through S3.
+
 ## What still grows
 
 - A start calls `stat` on every body file [before it votes](bug-partial-copy-votes-for-missing-bodies.md). With uncached inodes that is bound by the disks.
+- 470,000 body files add 50 ms of CPU time to each garbage collection, for the pointers of their map.
 - The scrub's ceiling of 50 MB/s reads 500 TB in 116 days.
