@@ -3,7 +3,7 @@
 ## The problem
 
 With 180 million objects, index lookups took 16% of a node's CPU time at the lab's load, and 27% at the highest rate. The [first table](where-the-time-goes.md) blamed lookups on four nodes for each GET.
-That was wrong: in its profiles 80% of that time is the coordinator's own lookup, and the slot digests spare the peers.
+That was wrong: in its profiles, two thirds of that time are the coordinator's own lookup, and a sixth each are writes and the queries of peers, which the slot digests mostly answer.
 
 One node with 36 million objects served 9,100 uniform GET/s on six busy vCPUs. With cold CPU caches, a lookup took 52 µs and left 10 KB of garbage, half of all that the node allocated.
 

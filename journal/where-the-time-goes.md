@@ -54,7 +54,7 @@ No request failed and no answer was wrong in any phase. The shares of time are t
   this network hides 5 ms.
 - **The worst second is the start of the load.** 9,000 clients connected through two gateways to nodes that had run for 20 s, and GETs took up to 1.7 s. It was over within 2 s. A later start, after all nodes had restarted, had 121 ms.
   The samples [point to the nodes' cold indexes](gateway.md#the-start-of-a-load), and not to the gateways.
-- **At the highest rate the index lookups are the largest cost,** with 27% of a node's CPU time. Each GET is looked up on four nodes.
+- **At the highest rate the index lookups are the largest cost,** with 27% of a node's CPU time. Two thirds of that are [the coordinator's own](point-lookups.md).
 - **Real tiles cannot be judged on these machines.** Their cost is measured as CPU time per GB on one machine ([byte-path.md](byte-path.md)).
 
 ## The second question
