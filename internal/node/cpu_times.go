@@ -21,6 +21,7 @@ func readCPUTimes() (times scheduler.CPUTimes) {
 		for index, cpu := range stat.CPU {
 			if allowed.IsSet(int(index)) {
 				times.Idle += time.Duration((cpu.Idle + cpu.Iowait) * float64(time.Second))
+				times.Stolen += time.Duration(cpu.Steal * float64(time.Second))
 			}
 		}
 	}

@@ -24,11 +24,15 @@ const (
 type CPUTimes struct {
 	// Process is the CPU time of this process, and Idle the idle time of the CPUs on which it may run.
 	Process, Idle time.Duration
+	// Stolen is the time for which those CPUs have waited for their hypervisor.
+	Stolen time.Duration
 }
 
 // computeUtilization returns the share of the available CPU time that the process has used from start to end.
 func computeUtilization(start, end CPUTimes, duration time.Duration, processorCount int) float64 {
 	usedCoreCount, idleCoreCount := (end.Process-start.Process).Seconds()/duration.Seconds(), (end.Idle-start.Idle).Seconds()/duration.Seconds()
+	// Work has waited during the stolen time, as it does for a busy CPU.
+	usedCoreCount += (end.Stolen - start.Stolen).Seconds() / duration.Seconds()
 	return usedCoreCount / max(min(usedCoreCount+idleCoreCount, float64(processorCount)), minCoreCount)
 }
 

@@ -20,8 +20,8 @@ type workload struct {
 	class Class
 	// idleSpeed is what the work reaches without the scheduler.
 	idleSpeed float64
-	// The node has tile reads if clientShare is positive. Other programs use otherShare.
-	clientShare, sharePerSpeed, otherShare float64
+	// The node has tile reads if clientShare is positive. Other programs use otherShare, and the hypervisor stolenShare.
+	clientShare, sharePerSpeed, otherShare, stolenShare float64
 	// noise is the standard deviation of the logarithm of clientShare in each tick.
 	noise    float64
 	duration time.Duration
@@ -40,9 +40,9 @@ const tickDuration, processorCount = 20 * time.Millisecond, 8
 func (w workload) run(t *testing.T) (result outcome) {
 	synctest.Test(t, func(t *testing.T) {
 		const workerCount, stepTokens = 4, 1.0 / 50
-		var processTime, idleTime, stepCount atomic.Int64
+		var processTime, idleTime, stolenTime, stepCount atomic.Int64
 		s := New(Options{ProcessorCount: processorCount, ReadCPUTimes: func() CPUTimes {
-			return CPUTimes{time.Duration(processTime.Load()), time.Duration(idleTime.Load())}
+			return CPUTimes{time.Duration(processTime.Load()), time.Duration(idleTime.Load()), time.Duration(stolenTime.Load())}
 		}})
 		floor, random := defaultLimits[w.class].Floor, rand.New(rand.NewPCG(1, 2))
 		step := Cost{Records: int(float64(floor.Records) * stepTokens), Bytes: int64(float64(floor.Bytes) * stepTokens)}
@@ -60,7 +60,8 @@ func (w workload) run(t *testing.T) (result outcome) {
 			speed := float64(stepCount.Swap(0)) * stepTokens / tickDuration.Seconds()
 			share := w.clientShare*math.Exp(w.noise*random.NormFloat64()) + w.sharePerSpeed*speed
 			processTime.Add(int64(scale(processorCount*tickDuration, share)))
-			idleTime.Add(int64(scale(processorCount*tickDuration, max(1-share-w.otherShare, 0))))
+			idleTime.Add(int64(scale(processorCount*tickDuration, max(1-share-w.otherShare-w.stolenShare, 0))))
+			stolenTime.Add(int64(scale(processorCount*tickDuration, w.stolenShare)))
 			result.speed, result.nodeShare = result.speed+speed/float64(tickCount), result.nodeShare+share/float64(tickCount)
 			if w.clientShare > 0 {
 				s.ObserveRead()
@@ -93,6 +94,16 @@ func TestWorkBesideIdleCPUsStartsAndStaysAtFullSpeed(t *testing.T) {
 		result := workload{class: ClassScan, idleSpeed: 50, clientShare: 0.3, sharePerSpeed: 0.004, noise: 0.3, duration: duration}.run(t)
 		require.Greater(t, result.speed, 0.95*50, "duration %v", duration)
 	}
+}
+
+func TestStolenTimeSlowsWorkLikeTheTimeOfClients(t *testing.T) {
+	t.Parallel()
+	busy := workload{class: ClassCatchUp, idleSpeed: 20, clientShare: 0.75, sharePerSpeed: 0.01, duration: time.Minute}
+	stolen := busy
+	stolen.clientShare, stolen.stolenShare = 0.35, 0.4
+	expected := busy.run(t).speed
+	require.Less(t, expected, 5.0)
+	require.InEpsilon(t, expected, stolen.run(t).speed, 0.05)
 }
 
 // The work would saturate the CPUs at a speed of 20.
