@@ -20,6 +20,10 @@ A pause after each slow hedge saved only a tenth of the traffic.
 that member for 10 s. In two runs, the script took 41 and 58 s, and 286 and 404 MiB (90 s and 641 MiB before hedges).
 In one run, a GET of 24 MiB at 10 Mbit/s inbound took 85 s (90 s).
 
-**Limit.** Chunks still time out if the link cannot carry one for each copy within a few seconds. At 30 Mbit/s, 11 of the 16 reads failed; before hedges, 2 failed at 50 Mbit/s.
-`TestConcurrentBlobWriteBacksSucceedOnASaturatedLink` is the expected failure for that. Its emulated link has 4 Mbit/s, since it served all reads at 10 and 30 Mbit/s.
-Why processes fail at a higher rate was not examined.
+**The limit of that fix.** Chunks still timed out if the link could not carry one for each copy within a few seconds. At 30 Mbit/s, 11 of the 16 reads failed; before hedges, 2 failed at 50 Mbit/s.
+
+**The second fix** (d742d9a). A window admits the chunk reads of all copies, before their timeout starts. It begins with two, grows by one for each chunk that arrives within 0.5 s, and shrinks in proportion to a longer time.
+Only successful calls count, so a hung source does not shrink it. The targets of one copy share a slot, or they would no longer share their reads. `TestConcurrentBlobWriteBacksSucceedOnASaturatedLink`, at 4 Mbit/s, now passes.
+The run with processes was not repeated.
+
+We considered timeouts that restart at any progress, and one resumable copy for each blob and target. Sixteen interleaved chunks all arrive at the end, so neither would have seen progress in time. The chunks that a copy *sends* have no window.

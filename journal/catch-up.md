@@ -227,3 +227,64 @@ misses the limit, by the GETs that already wait for it. The latency through a re
 
 A test of the time left failed at random, because a blob of 60 MiB took 115 s at 1 MiB/s. Each chunk waited for the donor's scheduler and then for the puller's.
 The two waits now overlap, and it takes 67 s with the other records. A single stream of tiles still has both waits, which matters only with a ceiling below 128 MiB/s.
+
+## The third round
+
+At full size a record took 20 µs of the returning node's CPU time, and the plan was to ingest sorted tables. The case here is three processes with `test/scale`'s history of 36 million
+objects on tmpfs, of which one lacks 16 million writes and has five vCPUs. The donors take 1,000 overwrites a second, of keys with a Zipf distribution. Each figure is one run, on a machine
+that other jobs kept busy. A first profile had 55% in flushes and compactions, 15% in the committer and 7% in lookups.
+
+| Build | Thousand records/s | CPU µs on the receiver | On both donors, with the overwrites | Write amplification |
+|---|--:|--:|--:|--:|
+| Before (cd7384f) | 264 | 12.6 | 8.0 | About 5.4 |
+| Larger fetches, ranges of absent keys, runs split from memory, recycled items, and flushes of 128 MiB | 411 | 8.2 | 5.0 | 4.3 |
+| Also tables that end at new keys (**kept**, 46b1c48) | 473 | 7.7 | 4.8 | 3.7 |
+
+The default ceiling is 500,000 records/s, so the last row spent part of its time there.
+
+### Why nothing is ingested
+
+We read Pebble's rules and did not build it. A table is ingested above the highest level that has *any key* within its bounds, and waits for a flush if a memtable has one.
+Clients keep overwriting random keys of the missing range: at full size, a table of 60,000 keys would contain about 20 of those after 100 s. Each table would thus stall the committer for a flush, and land in
+level 0 or just below. That saves the skip list and the flush, 1.3 µs, and no compaction. Excising the range instead makes virtual tables, which the direct lookups cannot read.
+Building the whole index again by sorting takes the node out of service, and costs 1.8 µs for each of *all* its records, which is no less.
+
+### Compaction
+
+The same scattered keys make each level-0 compaction rewrite the whole base level, and give every table of new keys something to merge with. The store alone applied 8 million of those writes,
+newest first, with one random overwrite for each 500. Two to six variants ran at a time, so their CPU times compare only roughly.
+
+| Variant | Write amplification | CPU µs |
+|---|--:|--:|
+| Before | 4.6 | 9.8 |
+| Tables end at the bounds of new keys | 4.9 | 9.9 |
+| No compactions of three levels | 5.9 | 9.8 |
+| Both (**kept**) | 4.4 | 8.4 |
+| Both, with a base level of 16 MB and levels 32 times apart | 5.0 | 8.3 |
+| That shape alone; with a base level of 4 MB | 6.2; 5.8 | 9.5; 10.3 |
+| Flushes of 128 MiB (**kept** for large batches) | 4.8 | 8.8 |
+
+With all sizes divided by eight, and 10 million writes into an empty index, which gives three full levels: 5.2 before, 4.7 with both, 5.4 with bounds only above the last level, and 6.1 with both and tables of two to four times the size.
+
+- **Neither half of the kept pair gains alone.** A compaction of three levels rewrites what the bounds would let Pebble move. Unlike [the first attempt](#compaction), the bounds come from the running compaction and not from samples,
+  level 0 keeps its rules, and the tables of the last level were no smaller than before.
+- **Our first guess was a smaller base level,** since that is what a flush rewrites. It only moved the work one level down, because shorter runs of new keys share more tables with scattered ones.
+- **A slow catch-up is the expensive one.** Beside 5,000 requests a second the donors paced it, level 0 was compacted after every other flush, and the base level took 2.5 passes. Flushes of 128 MiB made that 1.65.
+  In those runs the first four changes of the first table together gained nothing measurable (12.4 µs before, 12.7 after), the bounds gave 11.3, and the larger flush 8.9. The cost is 300 MiB of memory, and a longer replay after a kill during bulk work.
+
+### The other changes
+
+Their gains are from profiles.
+
+| Change | Gain | What went wrong first |
+|---|---|---|
+| Fetches of up to 4,096 records, if the rate is high | A fifth as many commits | With 80,000 changes in flight, the table of recent changes overflowed, and its false positives cost 0.3 µs in the committer. It has twice the size now. |
+| A seek with a limit pauses at the next stored key, so the keys below that cost two comparisons. Bulk lookups skip the slot table. | Little: lookups still take 0.7 µs. About 25 real seeks remain for each fetch, each through eight tables. | We expected a third of that. |
+| A long run is split from the commit's own digests, and reads only the stored records above them | 0.4 µs in the committer | Sorting all changes of a commit cost as much as the scan had. |
+| The items of a reply are recycled | 200 of 700 bytes of garbage | |
+
+### What stands in the way
+
+The disk's limit at full size is 2.5 million records/s, and this is a fifth of it. Flushes and compactions are still 43% of the receiver's CPU time, and with scattered writes no setting got below 3.7 passes.
+The committer takes about 1.4 µs for a record, and waits for the 0.6 µs that encode its index batch, which bounds the rate near the ceiling. Getting within twice the limit needs a second tree for the copied records, which every read would
+have to merge, and a committer that is not one goroutine. With real tiles the index is 2% of a record's cost, so neither would shorten the lab's catch-up.
