@@ -53,11 +53,24 @@ Options that we rejected without building them:
 - **Scan several ranges of the donor at once.** An overwrite could move a key from a range that is yet to be read into one that has been. It would need the donor's records to be frozen.
 - **Order the donors by their checkpoints.** The gossip of the first 100 ms erases the difference. Record counts survive, and are used for the order. They miss a backlog of only overwrites, which is why the syncs overlap too.
 - **Let the lagging member pull the tombstones first.** That leaves the overwritten records, which it finds only by reading all missed writes.
-- **Store how far each node has verified each peer.** It would make the cost proportional to the donor's last writes, but needs an index in commit order.
 
 The [figures](../docs/performance.md#after-a-power-cut) are from `scripts/bench/power_cut.sh`. With one lagging member of seven, the outage is the 5 s
-timeout at any size. With two, or in a smaller cluster, it grows with the keys on the lagging member, at about a million keys a second in that run.
+timeout at any size. With two, or in a smaller cluster, it still grew with the keys on the lagging member, at about a million keys a second in that run.
 
 Shorter messages, or a parallel scan that is repeated if the donor has changed, would gain a factor of about three, because the lagging member must still read its version index once for each peer.
-The outage ends its growth only with the last option above. Its index in commit order exists: the log. A voter would store, after a certifying pass, the donor's checkpoint from before that pass, and after a power cut
-ask only for the keys that the donor has changed since. That needs such passes in normal operation, and a fallback if those segments are gone. It is not built.
+
+## Covered positions
+
+The growth ends only if a node remembers how far it has verified each peer. That needs an index in commit order, and the log is one. After each complete pass, a voter stores the peer's
+log position from before that pass. After a power cut it asks for the changes since, and fetches those that it lacks.
+
+- **An ordinary pass suffices.** We had assumed that this needs certifying passes in normal operation. But a key escapes an ordinary pass only by an overwrite, and that is a change after the position.
+- **The puller stores the position,** in its own log and so behind the records that it has pulled. An old copy of its disk then has an old position, which is still true. On the donor it would have outlived a rollback of the puller.
+- **The position has the log's hash,** and not the checkpoint that we had planned. A restored disk reaches the same commit numbers again. The hash also shows a deleted segment or an unreadable frame, so the listing needs no rule about compaction.
+  Any such failure falls back to the pass, as do more changes than an eighth of the donor's records.
+- **Damage is not covered.** A lost body disk changes no record, so a pass that has skipped a damaged record stores nothing, and a donor with damage gets the pass.
+- **Saving is a commit,** which moves the saver's own position. A node therefore saves only if the peer's digest has changed, or idle nodes would write forever.
+
+With 6.1 million writes and two lagging members of seven on ten vCPUs, service resumed after 2.4 s instead of 8.6 s, in one run each.
+
+A member that was in the middle of its catch-up at the power cut still gets the pass, since no one verifies it meanwhile and its log has all that it has copied.

@@ -267,6 +267,14 @@ check_safeguard incarnation-check internal/cluster/replies.go \
 	'r.incarnations[member] < r.Known[member]' 'false'
 check_safeguard ascending-pass internal/repair/recovery.go \
 	'Certifying: true' 'Certifying: false'
+check_safeguard covered-changes internal/pull/changes.go \
+	'append(missing, pageMissing...)' 'append(missing, pageMissing[:0]...)'
+check_safeguard covered-history internal/store/covered.go \
+	'position.History != end.History' 'false'
+check_safeguard covered-damage internal/repair/covered.go \
+	'|| donor.HasSkippedDamage()' ''
+check_safeguard covered-loss internal/store/covered.go \
+	't.state.Covered, t.store.committer.lastUncoveringCommit =' '_, _ ='
 check_safeguard unseen-rollback internal/replica/loss.go \
 	'const unseenRollbackCount = 1' 'const unseenRollbackCount = 0'
 check_safeguard suspect-mark internal/pull/session.go \

@@ -38,6 +38,8 @@ type Session struct {
 	isSidePass bool
 	// deferBlobs, unless nil, receives the keys of fetched records with blobs, which the session then skips.
 	deferBlobs func(keys []string)
+	// hasSeenDamage means that a fetch has returned a damaged item.
+	hasSeenDamage atomic.Bool
 	// lastMeanBodyBytes is the mean size of the bodies in the last fetch.
 	lastMeanBodyBytes atomic.Int64
 }
@@ -113,6 +115,9 @@ func (s *Session) Fetch(ctx context.Context, request replica.FetchRequest) (*rep
 	reply, err := s.fetchInWindow(ctx, &request)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(reply.Items, func(item replica.Item) bool { return item.Damaged }) {
+		s.hasSeenDamage.Store(true)
 	}
 	byteCount := countBodyBytes(reply.Items)
 	s.lastMeanBodyBytes.Store(byteCount / int64(max(len(reply.Items), 1)))

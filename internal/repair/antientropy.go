@@ -52,6 +52,7 @@ func (r *Repairer) waitWhileVoting(ctx context.Context, deadline time.Time, poll
 func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Version) record.Version {
 	var donorClock atomic.Uint64
 	defer r.puller.StartSidePasses(ctx, &donorClock)()
+	before, _ := r.getLocalStatus(ctx) // A store never fails this call.
 	donor, err := r.puller.OpenPassSession(ctx, member)
 	if err == nil && !donor.IsDonor() || errors.Is(err, pull.ErrDonorSlow) {
 		return end
@@ -65,9 +66,12 @@ func (r *Repairer) pullFromPeer(ctx context.Context, member int, end record.Vers
 	if err == nil {
 		end, err = record.Version{}, pass.Run(ctx, record.AllVersions)
 	}
-	if errors.Is(err, pull.ErrDeferred) {
+	switch {
+	case err == nil:
+		r.coverDonor(ctx, donor, before)
+	case errors.Is(err, pull.ErrDeferred):
 		end = pass.ResumeBelow
-	} else if !errors.Is(err, pull.ErrOnlyDeletesCopied) { // The watchdog logs that once, as a stall.
+	case !errors.Is(err, pull.ErrOnlyDeletesCopied): // The watchdog logs that once, as a stall.
 		r.logFailure(ctx, "anti-entropy pass failed", err, "peer", r.cluster.GetName(member))
 	}
 	r.recordPass(member, err)

@@ -184,11 +184,13 @@ func (c *recoveryRun) pullOnce(ctx context.Context, donor *pull.Session) error {
 
 // pullAllFromPeer makes the passes that a completed sync stands for.
 func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) error {
-	if err := c.pullOnce(ctx, donor); err != nil {
-		return err
-	}
-	if err := c.certifyDonor(ctx, donor); err != nil {
-		return err
+	if !c.tryPullChanges(ctx, donor) {
+		if err := c.pullOnce(ctx, donor); err != nil {
+			return err
+		}
+		if err := c.certifyDonor(ctx, donor); err != nil {
+			return err
+		}
 	}
 	// If the fences make this disk stale, a drop pass comes next.
 	last, err := c.mergeFences(ctx, donor)

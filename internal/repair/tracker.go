@@ -54,6 +54,8 @@ type peerState struct {
 	verifiedAt, behindSince time.Time
 	// passFailure is the error of the last pass over the peer.
 	passFailure error
+	// coveredDigest is the peer's digest at the position that this process has saved last.
+	coveredDigest record.Digest
 }
 
 func (p *peerState) markBehind(now time.Time) {

@@ -120,6 +120,10 @@ type LocalRecovery interface {
 	MergeProposalBound(bound uint64) error
 	// MarkTransferred durably raises Standing.Transferred to number.
 	MarkTransferred(ctx context.Context, number uint32) error
+	// GetCoveredPosition returns zero, or a position of the log of member at which that had no record above this member's.
+	GetCoveredPosition(member int) LogPosition
+	// SaveCoveredPosition stores such a position, unless this member may have lost a record since it had the status before.
+	SaveCoveredPosition(ctx context.Context, member int, position LogPosition, before *StatusReply) error
 	// ClearStale ends a drop pass: it raises the disk epoch to epoch and clears
 	// Status.IndexRebuilt.
 	ClearStale(epoch record.Epoch) error

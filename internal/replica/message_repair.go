@@ -29,6 +29,8 @@ type StatusReply struct {
 	Ancestry
 	// ProtocolVersion is the highest that the member supports, or 0 if that is below Version5.
 	ProtocolVersion int
+	// LogEnd is the position at which the member had Digest. It is zero below Version5.
+	LogEnd LogPosition
 	// Joining means that the disk is stale because of JoinHistory.
 	Joining bool
 	// HasNewForks means that the member has learned of a fork since it last voted.
@@ -98,6 +100,7 @@ func (r *StatusReply) Code(c *wire.Codec) {
 	if c.GetVersion() >= Version5 {
 		wire.Int(c, &r.ProtocolVersion)
 		c.Flags(&r.Joining, &r.HasNewForks, &r.ContradictsWitness)
+		r.LogEnd.Code(c)
 	}
 	wire.Int(c, &r.ProposalBound)
 	c.Flags(&r.IndexRebuilt, &r.DiskFull, &r.Failed, &r.CatchingUp, &r.DataLost, &r.RolledBack, &r.Cleared)
@@ -167,6 +170,9 @@ type ScanRequest struct {
 	OnlyTentative bool
 	// OnlyTombstones, which excludes OnlyTentative, omits the live records.
 	OnlyTombstones bool
+	// ChangedSince, unless zero, asks instead for about Limit of the records that the log has stored after it, whether
+	// or not they are still current. It needs Version5.
+	ChangedSince LogPosition
 }
 
 // Code implements wire.Message.
@@ -174,6 +180,9 @@ func (r *ScanRequest) Code(c *wire.Codec) {
 	r.Range.Code(c)
 	wire.Int(c, &r.Limit)
 	c.Flags(&r.OnlyTentative, &r.OnlyTombstones)
+	if c.GetVersion() >= Version5 {
+		r.ChangedSince.Code(c)
+	}
 }
 
 // ScanReply lists every record in [Range.Start, End) in version order. End is
@@ -182,6 +191,10 @@ type ScanReply struct {
 	Header
 	Keys []record.KeyVersion
 	End  record.Version
+	// LogEnd replaces End for ScanRequest.ChangedSince. IsAtLogEnd means that no change follows, and that
+	// the log has had all positions from which this one was reached.
+	LogEnd     LogPosition
+	IsAtLogEnd bool
 }
 
 // Code implements wire.Message.
@@ -189,6 +202,10 @@ func (r *ScanReply) Code(c *wire.Codec) {
 	r.Header.Code(c)
 	wire.Slice(c, &r.Keys)
 	r.End.Code(c)
+	if c.GetVersion() >= Version5 {
+		r.LogEnd.Code(c)
+		c.Flags(&r.IsAtLogEnd)
+	}
 }
 
 // FetchRequest asks for current records with their bodies.

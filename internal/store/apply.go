@@ -277,6 +277,7 @@ func (s *Store) Revert(origin replica.Origin, lost record.KeyVersion, replacemen
 			base.Suspect, base.SuspectAfterLoss = record.Version{}, false
 		case current.Damaged && current.Version == lost.Version:
 			base = current.WithoutRecord()
+			t.uncoverPeers()
 		default:
 			if result = makeResult(current, false, !current.Tentative); replacement != nil && supersedes(replacement, current) {
 				result.Outcome = replica.Uncountable

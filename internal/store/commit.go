@@ -100,6 +100,8 @@ type committer struct {
 	// syncTime is the moving average of the time that the log takes to write and sync a frame.
 	syncTime time.Duration
 	deletes  deleteSpace
+	// lastUncoveringCommit is that of the last uncoverPeers since Open.
+	lastUncoveringCommit uint64
 	// collected may be read by any goroutine.
 	collected collectedTombstones
 }

@@ -140,6 +140,7 @@ func (s *Store) commitStart(isVoting, isRolledBack, isStale bool) error {
 		if isRolledBack {
 			t.state.IndexRebuilt = t.state.IndexRebuilt || isStale
 			t.state.RolledBack, t.mustLog = true, true
+			t.uncoverPeers()
 		}
 		return nil
 	})
@@ -302,7 +303,7 @@ func (s *Store) getStatusSince(before *votingState) *replica.StatusReply {
 		Checkpoint: m.Checkpoint, Ancestry: m.Gossip.Ancestry, IndexRebuilt: m.IndexRebuilt, Cleared: m.Cleared,
 		Joining: m.Joining, HasNewForks: m.HasNewForks, ContradictsWitness: m.contradictsWitness,
 		RolledBack: m.IsRolledBack(self, m.MinEpochs[self]), DataLost: m.HasLostData(self),
-		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(),
+		Failed: s.Err() != nil, Reason: m.reason, Digest: contents.GetDigest(), LogEnd: toLogPosition(contents.Position),
 		ObjectCount: uint64(contents.Totals.Objects), TombstoneCount: uint64(contents.Totals.Tombstones),
 		DamagedCount:   uint64(contents.Totals.Damaged + s.bodies.GetLostCount()),
 		TentativeCount: uint64(contents.Totals.Tentative), LiveBytes: contents.Totals.LiveBytes,

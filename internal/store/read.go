@@ -202,6 +202,8 @@ func (s *Store) Scan(_ context.Context, request *replica.ScanRequest) (*replica.
 	return serve(s, &replica.ScanReply{}, func(reply *replica.ScanReply) (err error) {
 		limit := limitOrMaximum(request.Limit, keyindex.MaxPageEntries)
 		switch {
+		case !request.ChangedSince.IsZero():
+			err = s.scanChanges(request.ChangedSince, limit, reply)
 		case request.OnlyTentative:
 			view := s.index.TakeSnapshot()
 			defer view.Release()

@@ -74,6 +74,7 @@ func (s *Store) Drop(records []record.KeyVersion) error {
 		case record.Version{}:
 		case current.Version:
 			t.put(current, current.WithoutRecord())
+			t.uncoverPeers()
 		case current.Suspect:
 			next := *current
 			next.Suspect, next.SuspectAfterLoss = record.Version{}, false

@@ -6,6 +6,7 @@
 # and fails on a wrong answer. cluster.sh lists more environment variables.
 #
 #   OBJECT_COUNT     objects on a current node (default 18000000, which takes about 35 GB under TMPDIR and 20 GB of other memory)
+#   SCALE            binary of test/scale, from the commit of PLENUM (default: built)
 #   TIMEOUT_SECONDS  time after which a cluster counts as refusing (default 60)
 set -euo pipefail
 : "${OBJECT_COUNT:=18000000}" "${TIMEOUT_SECONDS:=60}"
@@ -14,6 +15,8 @@ source "$(dirname "$0")/nodes.sh"
 
 # The recent writes begin after every node's proposal bound, and are 4 microseconds apart.
 readonly BOUND_LEAD_SECONDS=12 OBJECTS_PER_SECOND=560000
+# In this time each node verifies all others, as it does in service.
+readonly PASS_SECONDS=12
 
 # Usage: get_status_code INDEX METHOD PATH
 get_status_code() {
@@ -27,22 +30,31 @@ kill_all_nodes() {
   for node_index in "${!node_pids[@]}"; do kill_node "$node_index"; done
 }
 
+# Usage: seed_nodes RECENT_START FIRST_LAGGING_INDEX END_LAGGING_INDEX. A node skips the writes that it has.
+seed_nodes() {
+  local node_index pid pids=()
+  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
+    taskset -c "$SERVER_CPUS" "$scale" seed-node --config "$cluster_directory/node-$node_index/plenum.toml" --objects "$OBJECT_COUNT" --scattered \
+      --recent-start "$1" --lagging=$((node_index >= $2 && node_index < $3)) >"$work_directory/write-count-$node_index" 2>>"$output_directory/seed.log" &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do wait "$pid" || exit_with_error "seeding failed; see $output_directory/seed.log"; done
+}
+
 # Replaces the cluster by a stopped one for the current case. Sets write_count and missed_count.
 seed_cluster() {
-  local node_index bucket pid pids=() recent_start is_lagging
+  local bucket recent_start
   create_cluster "$CLUSTER_SIZE"
   start_nodes "$CLUSTER_SIZE"
   for bucket in tiles expiry control; do [[ $(get_status_code 0 PUT "/$bucket") == 200 ]]; done
   sleep 3 # All nodes store the buckets and each other's checkpoints.
   kill_all_nodes
   recent_start=$((EPOCHSECONDS + BOUND_LEAD_SECONDS))
-  for ((node_index = 0; node_index < CLUSTER_SIZE; node_index++)); do
-    is_lagging=$((node_index >= started_count - lagging_count && node_index < started_count))
-    taskset -c "$SERVER_CPUS" "$scale" seed-node --config "$cluster_directory/node-$node_index/plenum.toml" --objects "$OBJECT_COUNT" \
-      --scattered --recent-start "$recent_start" --lagging=$is_lagging >"$work_directory/write-count-$node_index" 2>>"$output_directory/seed.log" &
-    pids+=($!)
-  done
-  for pid in "${pids[@]}"; do wait "$pid" || exit_with_error "seeding failed; see $output_directory/seed.log"; done
+  seed_nodes "$recent_start" 0 "$CLUSTER_SIZE"
+  start_nodes "$CLUSTER_SIZE"
+  sleep "$PASS_SECONDS"
+  kill_all_nodes
+  seed_nodes "$recent_start" $((started_count - lagging_count)) "$started_count"
   while ((EPOCHSECONDS <= recent_start + OBJECT_COUNT / OBJECTS_PER_SECOND)); do sleep 1; done
   write_count=$(<"$work_directory/write-count-0")
   missed_count=$((write_count - $(<"$work_directory/write-count-$((started_count - 1))")))
@@ -77,7 +89,7 @@ measure_case() {
 prepare_nodes "$@"
 cases=("${@:2}")
 ((${#cases[@]} > 0)) || cases=(0:7 0:6 0:5 1:7 2:7)
-scale=$(build_program test/scale)
+scale=${SCALE:-$(build_program test/scale)}
 divide_cpus
 for case in "${cases[@]}"; do
   [[ $case =~ ^[0-9]+:[1-9][0-9]*$ ]] || exit_with_error "expected LAGGING_COUNT:STARTED_COUNT, got $case"

@@ -14,7 +14,7 @@ import (
 const repairOperation = "repairing a commit from its mirror file"
 
 func (m mirroredFrame) isAfter(end Position) bool {
-	return m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.getOffsetIn(m.Segment)
+	return m.Commit > end.Commit && m.Segment >= end.Segment && m.Offset >= end.GetOffsetIn(m.Segment)
 }
 
 // isEndOf reports whether the log that led to position ends with m.
@@ -36,8 +36,8 @@ func (m mirroredFrame) compareParts(stored []byte) (isHeaderEqual, areDecisionsE
 // fillsGap reports whether m has exactly the commit number and the bytes between end and next.
 func (m mirroredFrame) fillsGap(end Position, next *Frame) bool {
 	afterMirror := end.Advance(m.Frame)
-	return m.Commit == end.Commit+1 && m.Segment >= end.Segment && m.Offset == end.getOffsetIn(m.Segment) &&
-		next.Commit == m.Commit+1 && next.Segment >= m.Segment && next.Offset == afterMirror.getOffsetIn(next.Segment)
+	return m.Commit == end.Commit+1 && m.Segment >= end.Segment && m.Offset == end.GetOffsetIn(m.Segment) &&
+		next.Commit == m.Commit+1 && next.Segment >= m.Segment && next.Offset == afterMirror.GetOffsetIn(next.Segment)
 }
 
 // repairKnownFrames repairs the mirrored frames that are known to be in the log, whose index ends at indexed. The mirror files

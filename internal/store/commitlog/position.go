@@ -29,8 +29,8 @@ func (p Position) Advance(f *Frame) Position {
 	}
 }
 
-// getOffsetIn returns where the frames after p begin in a segment that is not before p.
-func (p Position) getOffsetIn(segment uint64) int64 {
+// GetOffsetIn returns where the frames after p begin in a segment that is not before p.
+func (p Position) GetOffsetIn(segment uint64) int64 {
 	if segment == p.Segment {
 		return p.Offset
 	}

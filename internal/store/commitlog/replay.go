@@ -56,7 +56,7 @@ func (l *Log) Replay(start Position, publish func(*Frame) error) (last *Frame, e
 		if err := l.modifySegment(number, func(vfs.File) error { return nil }); err != nil {
 			return nil, err
 		}
-		if err := l.ScanFrames(number, start.getOffsetIn(number), repairAndVisit); err != nil {
+		if err := l.ScanFrames(number, start.GetOffsetIn(number), repairAndVisit); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +136,7 @@ func (l *Log) scanAfter(start Position, lastCommit uint64, visit func(*Frame) er
 		if g.Number < start.Segment || isDone() {
 			continue
 		}
-		err := l.scanFrames(g.Number, start.getOffsetIn(g.Number), visit != nil, func(f *Frame) (err error) {
+		err := l.scanFrames(g.Number, start.GetOffsetIn(g.Number), visit != nil, func(f *Frame) (err error) {
 			if position = position.Advance(f); visit != nil {
 				err = visit(f)
 			}

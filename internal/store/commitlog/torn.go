@@ -55,7 +55,7 @@ func (l *Log) FindCorruptEnd(end Position) (string, error) {
 		if g.Number < end.Segment {
 			continue
 		}
-		start := Position{Commit: end.Commit, Segment: g.Number, Offset: end.getOffsetIn(g.Number)}
+		start := Position{Commit: end.Commit, Segment: g.Number, Offset: end.GetOffsetIn(g.Number)}
 		isCorrupt, err := l.isFrameCorrupt(start)
 		if err := cmp.Or(l.noteReadError(g.Number, start.Offset+FrameHeaderSize, err), ignoreDamage(err)); err != nil {
 			return "", err

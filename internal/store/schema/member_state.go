@@ -15,6 +15,8 @@ type MemberState struct {
 	// ProposalBound is above the Time of every proposal that the member has answered.
 	ProposalBound uint64
 	Scrub         ScrubPosition
+	// Covered has the results of replica.LocalRecovery.GetCoveredPosition.
+	Covered [record.MaxMembers]replica.LogPosition
 }
 
 func (m *MemberState) Code(c *wire.Codec) {
@@ -34,9 +36,10 @@ func (m *MemberState) codeOptionalFields(c *wire.Codec, legacy *replica.LegacyGo
 	hasLossTimes, hasProgress, hasVoterMark := legacy.VoterLossTimes != record.Incarnations{}, m.Gossip.History.ID.IsZero(), false
 	hasClusterVersion, isMigrated, hasHistory := m.Gossip.ClusterVersion != 0, !m.NeedsMigration, m.Gossip.History != replica.History{}
 	hasUpgradeIDs, hasMembership := legacy.UpgradeIDs != [record.MaxMembers]uint64{}, m.Gossip.Membership != nil
+	hasCovered := m.Covered != [record.MaxMembers]replica.LogPosition{}
 	c.Flags(&m.IndexRebuilt, &m.RolledBack, &hasProposalBound, &m.Cleared, &hasCheckpoints, &hasDataLoss, &hasLegacyForks, &hasLossTimes,
 		&hasProgress, &hasVoterMark, &hasClusterVersion, &isMigrated, &hasHistory, &hasUpgradeIDs, &m.Joining, &m.HasNewForks, &m.IsCheckpointOpen,
-		&hasMembership)
+		&hasMembership, &hasCovered)
 	if hasProposalBound {
 		wire.Int(c, &m.ProposalBound)
 	}
@@ -74,6 +77,11 @@ func (m *MemberState) codeOptionalFields(c *wire.Codec, legacy *replica.LegacyGo
 	if hasMembership {
 		replica.CodeMembership(c, &m.Gossip.Membership)
 		wire.Int(c, &m.Transferred)
+	}
+	if hasCovered {
+		for member := range m.Covered {
+			m.Covered[member].Code(c)
+		}
 	}
 	if c.IsDecoding() {
 		m.NeedsMigration = !isMigrated
