@@ -74,7 +74,8 @@ func (s *hedgedBlobSource) readHedged(ctx context.Context, request *replica.Read
 		ReadBodyRequest: replica.ReadBodyRequest{Length: request.Length}, candidates: s.candidates, holders: s.selectFastMembers(),
 	}
 	source := s.reader.guessSource(read, nil, s.candidates)
-	source.TimePerRead = s.chunkTimes[source.Member].Get()
+	// On a slow link of this node every chunk is late, and a hedge would only add to its load.
+	source.TimePerRead = max(s.chunkTimes[source.Member].Get(), s.reader.copyWindow.GetLastDuration())
 	primarySlot := make(chan struct{}, 1)
 	return readFromSource(ctx, s.reader, read, source, func(ctx context.Context, member int) (*replica.DataReply, error) {
 		started := time.Now()

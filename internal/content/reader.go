@@ -82,7 +82,8 @@ type Reader struct {
 
 // NewReader returns a Reader that calls the members through c.
 func NewReader(c *members.Client) *Reader {
-	r := &Reader{client: c}
+	// The hedges of the first chunk also take the link, before anything is known about it.
+	r := &Reader{client: c, copyWindow: scheduler.Window{InitialSlots: 1}}
 	for member := range r.copyHedgeSlots {
 		r.copyHedgeSlots[member] = make(chan struct{}, 1)
 	}

@@ -43,7 +43,9 @@ func (h *harness) cutPowerWhileMember1Lags(old []replica.Item) (summarizeCount, 
 	}
 	h.write(h.getMembers(1), h.newTombstones(deleted...)...)
 	h.reboot(h.getMembers()...)
-	summaries, scans := h.Observe(testcluster.Requests("Summarize").From(0).To(1)), h.Observe(testcluster.Requests("Scan").From(0).To(1))
+	isRecovering := func(*testcluster.Message) bool { return !h.Nodes[0].IsVoting() }
+	summaries := h.Observe(testcluster.Requests("Summarize").From(0).To(1).And(isRecovering))
+	scans := h.Observe(testcluster.Requests("Scan").From(0).To(1).And(isRecovering))
 	h.Hold(testcluster.Requests("Summarize", "Scan").From(1)) // It stays behind.
 	h.Nodes[0].StartRepair()
 	h.Nodes[1].StartRepair()

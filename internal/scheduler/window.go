@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,18 +9,22 @@ import (
 )
 
 const (
-	// A Window starts with initialWindowSlots, and again after windowLifetime without a transfer. It grows by one
-	// for each transfer that has ended within maxTransferTime, and shrinks in proportion to a longer time.
-	initialWindowSlots, maxWindowSlots = 2, 256
-	maxTransferTime, windowLifetime    = 500 * time.Millisecond, time.Second
+	// A Window starts again after windowLifetime without a transfer. Each transfer sets its size to the number that would
+	// have ended within maxTransferTime. One that has ended in that time raises it by at least one, and by at most maxWindowGrowth times.
+	initialWindowSlots, maxWindowSlots, maxWindowGrowth = 2, 256, 4
+	maxTransferTime, windowLifetime                     = 500 * time.Millisecond, time.Second
 )
 
 // Window bounds the concurrent transfers over one path. Those that share a slow link would otherwise all reach
 // their timeout, although each alone could end in time. Its zero value is an empty window.
 type Window struct {
+	// InitialSlots, unless zero, replaces initialWindowSlots.
+	InitialSlots int
+
 	mutex           sync.Mutex
 	size, usedCount int
 	releasedAt      time.Time
+	lastDuration    time.Duration
 	// waiters are closed in order, each with a slot.
 	waiters []chan struct{}
 }
@@ -29,7 +34,7 @@ func (w *Window) AcquireSlot(ctx context.Context) error {
 	granted := make(chan struct{})
 	w.update(func() {
 		if w.usedCount == 0 && time.Since(w.releasedAt) >= windowLifetime {
-			w.size = initialWindowSlots
+			w.size, w.lastDuration = cmp.Or(w.InitialSlots, initialWindowSlots), 0
 		}
 		w.waiters = append(w.waiters, granted)
 	})
@@ -56,12 +61,20 @@ func (w *Window) ReleaseSlot() {
 // ObserveTransfer takes the duration of a successful transfer, before its ReleaseSlot. A source that hangs therefore does not shrink the window.
 func (w *Window) ObserveTransfer(duration time.Duration) {
 	w.update(func() {
-		if duration <= maxTransferTime {
-			w.size = min(w.size+1, maxWindowSlots)
+		fittingCount := int(time.Duration(w.usedCount) * maxTransferTime / max(duration, 1))
+		if w.lastDuration = duration; duration <= maxTransferTime {
+			w.size = min(max(fittingCount, w.size+1), maxWindowGrowth*w.size, maxWindowSlots)
 		} else {
-			w.size = max(min(w.size, int(time.Duration(w.usedCount)*maxTransferTime/duration)), 1)
+			w.size = max(min(w.size, fittingCount), 1)
 		}
 	})
+}
+
+// GetLastDuration returns the last argument of ObserveTransfer since the window has started, or 0.
+func (w *Window) GetLastDuration() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.lastDuration
 }
 
 // update runs change under the mutex, and then grants the free slots.

@@ -23,9 +23,7 @@ func TestWindowFollowsTheDurationOfTransfers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w Window
 		require.Equal(t, initialWindowSlots, fillWindow(t, &w))
-		for range 6 {
-			w.ObserveTransfer(time.Millisecond)
-		}
+		w.ObserveTransfer(time.Millisecond)
 		require.Equal(t, 6, fillWindow(t, &w))
 		w.ObserveTransfer(2 * maxTransferTime)
 		for range 5 {
