@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 
 	"plenum/internal/pull"
 	"plenum/internal/replica"
@@ -24,16 +25,18 @@ func (r *Repairer) coverDonor(ctx context.Context, donor *pull.Session, before *
 
 // tryPullChanges reports whether it has certified donor without a pass. A pass over a member that has missed deletes or
 // overwrites lists all its keys, while no member votes. One over a voter, or over an equal member, is short.
-func (c *recoveryRun) tryPullChanges(ctx context.Context, donor *pull.Session) bool {
+func (c *recoveryRun) tryPullChanges(ctx context.Context, donor *pull.Session) (bool, error) {
 	covered := c.local.GetCoveredPosition(donor.Member)
 	local, err := c.getLocalStatus(ctx)
 	if err != nil || covered.IsZero() || donor.IsVoter() || donor.Status.DamagedCount > 0 || donor.Status.Digest == local.Digest {
-		return false
+		return false, err
 	}
 	donor.MarksDamage = true
-	if err = donor.PullChanges(ctx, covered); err != nil {
-		donor.MarksDamage = false
-		c.options.Logger.Info("comparing all records of a peer instead of its last changes", "peer", c.cluster.GetName(donor.Member), "cause", err)
+	err = donor.PullChanges(ctx, covered)
+	if err == nil || ctx.Err() != nil || errors.Is(err, pull.ErrDonorChanged) || errors.Is(err, pull.ErrLocalChanged) {
+		return err == nil, err
 	}
-	return err == nil
+	donor.MarksDamage = false
+	c.options.Logger.Info("comparing all records of a peer instead of its last changes", "peer", c.cluster.GetName(donor.Member), "cause", err)
+	return false, nil
 }

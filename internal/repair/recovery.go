@@ -184,7 +184,9 @@ func (c *recoveryRun) pullOnce(ctx context.Context, donor *pull.Session) error {
 
 // pullAllFromPeer makes the passes that a completed sync stands for.
 func (c *recoveryRun) pullAllFromPeer(ctx context.Context, donor *pull.Session) error {
-	if !c.tryPullChanges(ctx, donor) {
+	if isCertified, err := c.tryPullChanges(ctx, donor); err != nil {
+		return err
+	} else if !isCertified {
 		if err := c.pullOnce(ctx, donor); err != nil {
 			return err
 		}
