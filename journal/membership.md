@@ -37,7 +37,7 @@ It has about 2,000 lines of product code.
 A majority of an earlier set of members that is emptied or restored while it is cut off forms a cluster of its own. No disk in it knows better. Since 7e68ff8 such a node stops voting once it meets as many added voters
 as its own cluster has voters. A founder's file could name the change, but the cluster cannot rely on an edit of it.
 
-A node divides its limit on open files at its start, and each peer that is added later takes 22 more.
+A node divides its limit on open files by the members in its file. Later peers take theirs from the reserve for writes.
 
 The model has no forks. Scripted tests on the real code cover forks and resets.
 

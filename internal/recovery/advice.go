@@ -89,16 +89,17 @@ func (v *View) Advise() Advice {
 	if FindOwnConflict(v.Self, local.Status) != "" || v.SelectConflicting() != 0 && !v.HasGossipQuorum() {
 		return v.AdviseOnConflict()
 	}
-	if unreachable := v.Select(DiskUnreachable); unreachable != 0 && v.selectResetDisks().Contains(v.Self) {
-		names := JoinNames(v.Names, unreachable)
-		return Advice{
-			Blocker: fmt.Sprintf("Its history was reset, so it needs all members. Unreachable: %s.", names),
-			NextAction: fmt.Sprintf("Run `%s` on each of %s that has not joined yet, and only then start it.",
-				formatJoinCommand(local.Status.History.ID), names),
-			Command: formatJoinCommand(local.Status.History.ID), CommandPeers: unreachable,
+	advice := v.adviseOnPeers()
+	if unreachable, reset := v.Select(DiskUnreachable), v.selectResetDisks(); unreachable != 0 && reset != 0 {
+		names, command := JoinNames(v.Names, unreachable), formatJoinCommand(v.States[reset.First()].Status.History.ID)
+		action := fmt.Sprintf("Run `%s` on each of %s that has not joined yet, and only then start it.", command, names)
+		if reset.Contains(v.Self) {
+			blocker := fmt.Sprintf("Its history was reset, so it needs all members. Unreachable: %s.", names)
+			return Advice{Blocker: blocker, NextAction: action, Command: command, CommandPeers: unreachable}
+		} else if advice.Command == "" {
+			advice.NextAction = action
 		}
 	}
-	advice := v.adviseOnPeers()
 	switch {
 	case local.Status.Joining:
 		advice.Blocker = "This disk has joined a history, and must be compared with the current disks. " + advice.Blocker

@@ -19,7 +19,7 @@ const (
 	ConflictUpgrade Conflict = "one side knows a member from a backup from before its upgrade"
 	ConflictRelease Conflict = "one side runs a release that is older than the cluster version"
 	ConflictMembers Conflict = "the two sides have changed the members in different ways"
-	ConflictWitness Conflict = "one of the disks is from another history than the disk that its host had before"
+	ConflictWitness Conflict = "a disk has been replaced by one from another history"
 )
 
 // FindAncestryConflict compares what two disks know.

@@ -46,7 +46,12 @@ func TestStatusNamesTheJoinThatFinishesAReset(t *testing.T) {
 		node.Kill()
 		r.runCommand(node, "history", "join", id)
 	}
-	startNodes(others...)
+	others[0].Start()
+	r.WaitUntil("a node that has joined advises the join of the absent one", func() bool {
+		status, err := others[0].TryGetStatus()
+		return err == nil && strings.Contains(status.Nodes[1].Repair.NextAction, command)
+	})
+	others[1].Start()
 	r.WaitUntilConverged()
 	r.requireStatus("old-", http.StatusOK, r.Nodes...)
 	r.requireStatus("discarded-", http.StatusNotFound, r.Nodes...)
