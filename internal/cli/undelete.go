@@ -36,9 +36,10 @@ The exit status is 1 if a key was deleted since TIME and has no version left.`,
 	since := flags.String("since", "", "undo the deletes from `TIME` on: an age such as 90m or 48h, or an RFC 3339 time")
 	endpoint := flags.String("endpoint", "", "the `URL` of a node or gateway (default $AWS_ENDPOINT_URL)")
 	isDryRun := flags.Bool("dry-run", false, "count what would be brought back, and change nothing")
+	keysPerSecond := flags.Uint("rate", undelete.DefaultKeysPerSecond, "bring back at most `N` objects a second; 0 is faster, but delays viewers")
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		selection := export.ParseSelection(arguments[0])
-		options := undelete.Options{Bucket: selection.Bucket, KeyPrefix: selection.KeyPrefix, IsDryRun: *isDryRun}
+		options := undelete.Options{Bucket: selection.Bucket, KeyPrefix: selection.KeyPrefix, IsDryRun: *isDryRun, KeysPerSecond: *keysPerSecond}
 		if err := catalog.ValidateBucketName(options.Bucket); err != nil {
 			return err
 		} else if options.Since, err = parseSince(*since); err != nil {

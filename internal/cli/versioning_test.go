@@ -89,8 +89,9 @@ func TestUndeleteRemovesOnlyRecentMarkers(t *testing.T) {
 		return runCommand(append([]string{"undelete", "tiles/run/", "--endpoint", n.endpoint, "--since", since}, flags...)...)
 	}
 
+	startTime := time.Now()
 	for _, step := range []struct{ flag, expected string }{
-		{"--dry-run", "Objects to bring back: 1102 "}, {"--dry-run=false", "Objects brought back: 1102 "}, {"--dry-run=false", "Objects brought back: 0 "},
+		{"--dry-run", "Objects to bring back: 1102 "}, {"--rate=50", "Objects brought back: 1102 "}, {"--dry-run=false", "Objects brought back: 0 "},
 	} {
 		output, err := runUndelete(step.flag)
 		require.NoError(t, err, output)
@@ -98,6 +99,7 @@ func TestUndeleteRemovesOnlyRecentMarkers(t *testing.T) {
 		require.Contains(t, output, "deleted earlier, and stay so: 1 ")
 		require.Contains(t, output, "overwritten since then")
 	}
+	require.Greater(t, time.Since(startTime), 2*time.Second, "102 objects follow the first batch")
 	for key, expected := range map[string]string{
 		"other": "first -", "run/earlier": "first -", "run/overwritten": "first second", "run/both": "first second", "run/old": "null",
 		tiles[0]: "tile", tiles[1099]: "tile",

@@ -16,6 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"plenum/internal/ctxtime"
 	"plenum/internal/s3client"
@@ -26,6 +27,8 @@ const (
 	batchSize = 1000
 	// Concurrency is the most DeleteObjects requests in flight.
 	Concurrency = 4
+	// DefaultKeysPerSecond brings a million objects back within five minutes. A higher rate delays viewers (journal/versioned-buckets.md).
+	DefaultKeysPerSecond = 4000
 	// maxBatchAttempts bounds the requests for the keys of a batch that fail one by one.
 	maxBatchAttempts = 8
 )
@@ -37,6 +40,8 @@ type Options struct {
 	Bucket, KeyPrefix string
 	Since             time.Time
 	IsDryRun          bool
+	// KeysPerSecond, unless 0, bounds the rate of the removals.
+	KeysPerSecond uint
 }
 
 // Summary counts keys.
@@ -95,10 +100,19 @@ func (u *Undeleter) Run(ctx context.Context) error {
 	}
 	removals, ctx := errgroup.WithContext(ctx)
 	removals.SetLimit(Concurrency)
+	limiter := rate.NewLimiter(rate.Inf, batchSize)
+	if u.options.KeysPerSecond > 0 && !u.options.IsDryRun {
+		limiter = rate.NewLimiter(rate.Limit(u.options.KeysPerSecond), batchSize)
+	}
 	var next batch
 	flush := func() {
 		full := next
-		removals.Go(func() error { return u.removeMarkers(ctx, full) })
+		removals.Go(func() error {
+			if err := limiter.WaitN(ctx, int(full.keyCount)); err != nil {
+				return err
+			}
+			return u.removeMarkers(ctx, full)
+		})
 		next = batch{}
 	}
 	err = u.walkKeys(ctx, func(versions []version) {

@@ -45,11 +45,11 @@ delete_acquisition() {
   printf 'delete_seconds=%s ' "$(format_seconds "$start_time")"
 }
 
-# Prints the median time of 101 pages that start before the deleted keys.
+# Usage: time_listing NAME. Prints the median time of 101 pages that start before the deleted keys.
 time_listing() {
   for _ in {1..101}; do
     send_request "list-type=2&prefix=run" --output /dev/null --write-out '%{time_total}\n'
-  done | sort -n | awk 'NR == 51 { printf "list_over_deleted_ms=%.2f ", 1000 * $1 }'
+  done | sort -n | awk -v name="$1" 'NR == 51 { printf "%s=%.2f ", name, 1000 * $1 }'
 }
 
 has_no_tombstones() { (($(get_metric 0 tombstones) == 0)); }
@@ -64,10 +64,11 @@ fi
 "${generator[@]}" --bucket "$BUCKET" --prefix run/b/ --sizes 16 --keys 2000 --prefill-only 2>/dev/null
 write_delete_requests
 delete_acquisition
-time_listing
+time_listing list_over_deleted_ms
+wait_until has_no_tombstones
+time_listing list_over_collected_ms
 
 if [[ $CASE != undelete ]]; then
-  wait_until has_no_tombstones
   measure_rate get
   measure_rate list --skip-prefill --connections 64
   measure_rate put --sizes 64KiB --keys 1 --connections 128
@@ -77,7 +78,6 @@ if [[ $CASE != undelete ]]; then
 fi
 
 viewers=("${generator[@]}" --bucket "$BUCKET" --mix get --rate "$VIEWER_RATE")
-wait_until has_no_tombstones
 "${viewers[@]}" --duration 10s --output "$output_directory/before.json" >/dev/null 2>&1
 "${viewers[@]}" --skip-prefill --warmup 0s --duration 1h --output "$output_directory/during.json" >/dev/null 2>&1 &
 viewer_pid=$! start_time=$EPOCHREALTIME
