@@ -52,7 +52,7 @@ func (l Lineage) WithApplied(version Version) *Lineage {
 	return &Lineage{Root: l.Root, Applied: append(others, version)}
 }
 
-// Code implements wire.Message.
+// Code implements wire.Message. Decoding reuses the array of l.Applied.
 func (l *Lineage) Code(c *wire.Codec) {
 	l.Root.Code(c)
 	header := uint8(len(l.Applied))
@@ -69,10 +69,12 @@ func (l *Lineage) Code(c *wire.Codec) {
 		header |= flagPromoted
 	}
 	if wire.Int(c, &header); c.IsDecoding() {
-		l.Applied, l.Pending = nil, nil
-		if count := header % flagVersioned; count > 0 {
+		if count := int(header % flagVersioned); count > cap(l.Applied) {
 			l.Applied = make([]Version, count)
+		} else {
+			l.Applied = l.Applied[:count]
 		}
+		l.Pending = nil
 		l.IsVersioned, l.HasVersionID, l.IsPromoted = header&flagVersioned != 0, header&flagVersionID != 0, header&flagPromoted != 0
 	}
 	for index := range l.Applied {

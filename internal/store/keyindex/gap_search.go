@@ -114,15 +114,16 @@ func (x *Index) readRun(h hint, lower, upper string, run *tombstoneRun) error {
 	run.next = upper
 	lowerKey, upperKey := appendRecordKey(nil, recordSpace, lower), appendRecordKey(nil, recordSpace, upper)
 	return x.iterate(lowerKey, upperKey, func(iterator *pebble.Iterator) (err error) {
-		var e schema.Entry
+		var listed schema.ListedEntry
+		e := &listed.Entry
 		task := x.newTask(maxGapLength)
 		defer task.End()
 		isAtTombstone := func() bool {
 			if task.CountRecord(); !iterator.Valid() || err != nil {
 				return false
 			}
-			err = x.decodeListed(iterator.Key()[1:], iterator.Value(), &e, false)
-			return err == nil && isHideable(&e)
+			err = x.decodeListed(iterator.Key()[1:], iterator.Value(), &listed, false)
+			return err == nil && isHideable(e)
 		}
 		isInHint := func() bool { return iterator.Valid() && string(iterator.Key()[1:]) <= h.last }
 		for iterator.SeekGE(appendRecordKey(nil, recordSpace, h.first)); isInHint() && !isAtTombstone(); {

@@ -47,11 +47,12 @@ func getRecordPrefixEnd(prefix string) []byte {
 	return []byte(record.GetPrefixEnd(string(recordSpace) + prefix))
 }
 
-// decodeListed sets *e to an entry that aliases key and value, as a page has it. A tombstone has its lineage only with isWhole.
-func (x *Index) decodeListed(key, value []byte, e *schema.Entry, isWhole bool) error {
+// decodeListed sets listed to an entry that aliases key and value, as a page has it. A tombstone has its lineage only with isWhole.
+func (x *Index) decodeListed(key, value []byte, listed *schema.ListedEntry, isWhole bool) error {
+	e := &listed.Entry
 	*e = schema.Entry{}
 	e.Key = unsafe.String(unsafe.SliceData(key), len(key))
-	var message wire.Message = (*schema.ListedEntry)(e)
+	var message wire.Message = listed
 	if isWhole {
 		message = e
 	}
@@ -71,12 +72,33 @@ func (x *Index) decodeListed(key, value []byte, e *schema.Entry, isWhole bool) e
 // A page with more than shortPageEntries is probably full. Growing that by appends allocates it four times.
 const shortPageEntries = 64
 
+// lineageArena has the lineages of a page. Each entry of a versioned bucket has one, usually with one applied write.
+type lineageArena []struct {
+	lineage record.Lineage
+	applied [1]record.Version
+}
+
+func (a *lineageArena) cloneLineage(borrowed *record.Lineage) *record.Lineage {
+	if len(*a) == 0 {
+		*a = make(lineageArena, shortPageEntries)
+	}
+	slot := &(*a)[0]
+	*a, slot.lineage = (*a)[1:], *borrowed
+	if slot.lineage.Applied = nil; len(borrowed.Applied) > 0 {
+		slot.lineage.Applied = append(slot.applied[:0], borrowed.Applied...)
+	}
+	return &slot.lineage
+}
+
 // cloneListed returns a copy of the result of decodeListed, in one allocation.
-func cloneListed(borrowed *schema.Entry) replica.Entry {
+func cloneListed(borrowed *schema.Entry, lineages *lineageArena) replica.Entry {
 	e, keySize := borrowed.Entry, len(borrowed.Key)
 	both := append(append(make([]byte, 0, keySize+len(e.Metadata)), e.Key...), e.Metadata...)
 	if e.Key = unsafe.String(unsafe.SliceData(both), keySize); e.Metadata != nil {
 		e.Metadata = both[keySize:]
+	}
+	if e.Lineage != nil {
+		e.Lineage = lineages.cloneLineage(e.Lineage)
 	}
 	return e
 }
@@ -100,7 +122,9 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 	}
 	var entryCount, liveCount, runLength int
 	var size int64
-	var e schema.Entry
+	var listed schema.ListedEntry
+	var lineages lineageArena
+	e := &listed.Entry
 	for state := seek(max(request.Prefix, request.Start)); state != pebble.IterExhausted; {
 		if entryCount >= minTaskKeys {
 			task.CountRecord()
@@ -110,10 +134,10 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			state = seek(string(nextGap[1:]))
 			continue
 		}
-		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &e, request.IncludesTombstones); err != nil {
+		if err := x.decodeListed(iterator.Key()[1:], iterator.Value(), &listed, request.IncludesTombstones); err != nil {
 			return false, err
 		}
-		if !usesGaps || !isHideable(&e) {
+		if !usesGaps || !isHideable(e) {
 			runLength = 0
 		} else if runLength++; runLength == x.gaps.minLength {
 			key := strings.Clone(e.Key)
@@ -123,7 +147,7 @@ func (x *Index) scanPage(iterator *pebble.Iterator, request *replica.ListRequest
 			if len(reply.Entries) == shortPageEntries {
 				reply.Entries = slices.Grow(reply.Entries, max(expectedCount-shortPageEntries, 0))
 			}
-			reply.Entries = append(reply.Entries, cloneListed(&e))
+			reply.Entries = append(reply.Entries, cloneListed(e, &lineages))
 		}
 		if !e.Version.IsZero() {
 			reply.Digest = reply.Digest.Add(record.HashRecord(e.Key, e.Version))

@@ -13,15 +13,21 @@ import (
 type Entry replica.LocalEntry
 
 // Code covers everything but the key.
-func (e *Entry) Code(c *wire.Codec) { e.code(c, false) }
+func (e *Entry) Code(c *wire.Codec) { e.code(c, nil) }
 
 // ListedEntry decodes like Entry, but without the lineage of a tombstone that has no suspect mark.
-type ListedEntry Entry
+// It allocates no lineage, so that of its Entry lasts only until the next decoding.
+type ListedEntry struct {
+	Entry
+	lineage record.Lineage
+}
 
 // Code only decodes.
-func (e *ListedEntry) Code(c *wire.Codec) { (*Entry)(e).code(c, true) }
+func (e *ListedEntry) Code(c *wire.Codec) { e.code(c, &e.lineage) }
 
-func (e *Entry) code(c *wire.Codec, isListed bool) {
+// code decodes a ListedEntry if listedLineage is not nil.
+func (e *Entry) code(c *wire.Codec, listedLineage *record.Lineage) {
+	isListed := listedLineage != nil
 	suspect, hasBlobs, hasLineage := !e.Suspect.IsZero(), len(e.Blobs) > 0, e.Lineage != nil
 	damaged, hasContentVersion := e.HasDamageMark(), !e.ContentVersion.IsZero()
 	c.Flags(&e.Tombstone, &e.Confirmed, &damaged, &suspect, &hasBlobs, &e.SuspectAfterLoss, &e.Tentative, &hasLineage, &hasContentVersion,
@@ -34,7 +40,12 @@ func (e *Entry) code(c *wire.Codec, isListed bool) {
 		c.SkipRemainder()
 		return
 	}
-	e.CodeLineage(c, hasLineage)
+	if isListed && hasLineage {
+		e.Lineage = listedLineage
+		listedLineage.Code(c)
+	} else {
+		e.CodeLineage(c, hasLineage)
+	}
 	if hasContentVersion {
 		e.ContentVersion.Code(c)
 	}
