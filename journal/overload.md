@@ -71,3 +71,20 @@ A closed loop of 900 connections is near the limit's threshold. In turns of 1.5 
 A limit that waited until a request was near its refusal served 2,727, but five requests failed, so it was not kept.
 
 With the disks as the limit (`cold.sh`, three nodes, `LOAD=1000 PUT_PERCENT=1`, one run) no PUT was refused, and the slowest GET that was served took 1.92 s.
+
+## Results with seven nodes
+
+`CASES=lab:get LOAD_FACTORS=10 WRITE_SHARE=0.091 overload.sh`, with seven nodes on three vCPUs and 9,000 connections, measured for 6 or 7 s. A gateway had two more vCPUs.
+
+| Version and machine | Refused PUTs, of 1,300 to 2,600 | The viewer's slowest answer, s | Share of the highest GET rate |
+|---|---|---|---|
+| 993034b, a new virtual machine beside two other series | 706, 2,065, 2,112 | 2.0, 2.8, 2.0 | 1.04, 1.05, 1.04 |
+| The first version, in turn with it, and beside three | 372, 414, 0; 110 timeouts | 4.1, 3.4, 1.7 | 0.08, 0.09, 0.14 |
+| **The present one,** on otherwise idle cores | **0, 0** | **1.6, 1.9** | 0.29, 0.12 |
+| The same through a gateway | 118, 0; 11 closed connections | Over 5; 4.5 | 0.12 in the first |
+
+Writes, refusals and the reads' minimum take about 95% of those three vCPUs, so a machine that slows down after the measurement of its highest rate fails. That probably happened in the second row, whose
+first runs touched new memory; there was no control with the writer alone.
+
+**Through the gateway the target is missed.** Its log showed reads that had queued for almost a second being moved as overdue, so that they began their wait again: 2,516 and 4,280 failovers.
+A request now stays while all nodes refuse. That change has a test, and was not measured.

@@ -55,8 +55,21 @@ The raw socket calls have the widest range, but the runtime's monitor thread wen
 | The p99 afterwards, two runs | 32, 25; 11, 18 | 11, 13; 9, 8 |
 | Peak memory in MiB, two runs | 1,452, 1,466 | 1,645, 1,893 |
 
-The peak memory is higher. The same commit allows 256 MiB more [garbage](garbage-collection.md), and the share of the idle buffers was not separated from that.
+The peak memory was higher, [which is fixed](garbage-collection.md#the-peak-beside-slow-clients). The same commit allows 256 MiB more [garbage](garbage-collection.md).
 With three nodes on three saturated cores, `DISK=real` served 4,351, 5,470 and 4,599 GET/s against 3,878, 3,680 and 3,228.
+
+### Cold tiles beside direct writes
+
+`cold.sh` with three nodes of 512 MiB and five times that data, at 75% with a PUT for every 10 GETs. Cells have the GET p99 in ms. No GET failed.
+
+| Disks | 993034b | With direct writes |
+|---|---|---|
+| 30 MB/s, in turn, 14 s | 180, 193, 193 | 213, 193, 209 |
+| 30 MB/s, both at once on a busy machine, 25 s | 279, 410, 172 | 344, 426, 176 |
+| One virtual disk for all, 1,470 GET/s, in turn | 10, 40, 61 | 117, 60, 64 |
+
+With equal requests the limited disks have 1.06 times the p99 (1.00 to 1.23). They read up to 2% more, so the guess is that the arenas of the PUT path take page cache from so small a node.
+The virtual disk's own speed changed too much for a verdict, and the host withheld CPU time in the run with 117 ms. Its medians were 1.6, 1.8 and 3.3 ms against 2.6, 3.4 and 3.7, which needs a quiet disk to settle.
 
 ## Sending by reference (5842fd6)
 

@@ -100,6 +100,8 @@ func (x *exchange) mustLeaveSlowNode(waitedTicks int64) bool {
 		return false
 	case n.getState() != stateCurrent:
 		return true
+	case !n.hasRoom() && !x.hasAlternativeWithRoom():
+		return false // All nodes are overloaded, and the request would only begin its wait again.
 	case x.hasLeftSlowNode || x.download.hasStarted && x.download.length > record.MaxBodySize || x.isWrite && !x.isTileWrite():
 		// A node paces scans, and a copy takes as long on any other.
 		return false

@@ -143,3 +143,15 @@ func TestRefusedReadGoesToTheNodeWithRoom(t *testing.T) {
 	requireError(t, http.StatusServiceUnavailable, "SlowDown", c.getTile())
 	require.Equal(t, earlierCount+1, c.attemptCount.Load(), "no node has room")
 }
+
+func TestQueuedReadStaysOnItsNodeWhileAllNodesRefuse(t *testing.T) {
+	waitedTicks := countTicks(readTimeout / 2)
+	x, other := newSilentRouter(t, waitedTicks)
+	x.gateway.addCredit(maxRetryCredit)
+	for _, n := range x.gateway.getNodes() {
+		n.storeTick(&n.refusalTick)
+	}
+	require.False(t, x.mustLeaveSlowNode(waitedTicks))
+	other.refusalTick.Store(0)
+	require.True(t, x.mustLeaveSlowNode(waitedTicks))
+}
