@@ -33,7 +33,7 @@ const (
 func (x *Index) makePebbleOptions(scheduler *compactionScheduler) *pebble.Options {
 	memTableBytes := x.options.MemTableBytes
 	options := &pebble.Options{
-		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, LoggerAndTracer: pebbleLogger{x},
+		FS: flushLimitFS{FS: &guardedFS{FS: x.directory.FS, index: x}, index: x}, Logger: pebbleLogger{x}, LoggerAndTracer: pebbleLogger{x},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		ReadOnly:           x.directory.IsReadOnly(),
 		DisableWAL:         true,
