@@ -25,8 +25,8 @@ const (
 	expiryTakeoverDelay = 3 * expiryTurnDuration
 	// Each page of expiryPageSize keys takes a round trip, and the next one starts after its last key.
 	expiryPageSize = 2000
-	// maxExpiryBatches bounds the batches of deletes in flight, each of which takes six round trips.
-	maxExpiryBatches = 6
+	// maxExpiryBatches bounds the batches of deletes in flight, each of which takes six round trips and three syncs: about 0.3 s beside the lab's load.
+	maxExpiryBatches = 16
 	// maxExpiryBatchBytes of content bound the lists of parts that one batch reads.
 	maxExpiryBatchBytes = 64 << 30
 )

@@ -16,7 +16,7 @@ import (
 
 // maxTrailingWait bounds how long a slow member delays each batch of deletes. The purge needs that member anyway, and
 // pulling a tombstone later costs it more than the apply.
-const maxTrailingWait = 2 * time.Second
+const maxTrailingWait = 3 * time.Second
 
 // errReplaced is the failed condition of one key of DeleteUnchanged.
 var errReplaced = errors.New("the record has been replaced")

@@ -44,7 +44,7 @@ func TestBatchDeleteRepeatsOnlyThePrepareThatWasTooLow(t *testing.T) {
 }
 
 func TestBatchDeleteWaitsBrieflyForATrailingMember(t *testing.T) {
-	for delay, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 5 * time.Second: 2 * time.Second} {
+	for delay, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 5 * time.Second: 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			cluster := testcluster.New(t, testcluster.Options{Size: 3, ManualRepair: true})
 			coordinator := cluster.Nodes[0].GetCoordinator()
