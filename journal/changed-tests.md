@@ -306,6 +306,6 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 
 | Test | Change |
 |---|---|
-| `TestBatchDeleteWaitsBrieflyForATrailingMember` | It expects the new bound of 2 s instead of 250 ms, still exactly. |
+| `TestBatchDeleteWaitsBrieflyForATrailingMember` | It expects the new bound of 3 s instead of 250 ms, still exactly. |
 | `TestRunBuilderEqualsInsertions` | It compares every search with a map instead of the trees' shapes, which now differ. |
 | `TestTakeLowestNewTombstone` | It is `TestTakeNewTombstones`, and also checks the highest versions. |

@@ -252,18 +252,18 @@ No rule of the protocol needs that stop. Its first step sends a member the tombs
 
 - **Collection waits only for a catch-up of objects.** A member that trails deletes has more objects than the current ones, and one that returns from an outage has fewer. Never waiting would let 40 million tombstones compete with the restoring of a copy.
   The counts alone were not enough, since an outage of the lab misses about as many deletes as writes. So a catch-up after 30 s of absence also goes first.
-- **A batch waits up to 2 s** for the voters that are not hung. The last purge needs the slowest member anyway, so running ahead of it gains nothing.
+- **A batch waits up to 3 s** for the voters that are not hung. The last purge needs the slowest member anyway, so running ahead of it gains nothing.
 - **Sweeps of a stalled backlog are rare.** Each member listed all tombstones every 2 s while the first one stayed, which is when a member is already short of CPU time. That now takes at most 1/40 of the time.
   Otherwise a member lists only the versions of its own new tombstones.
 
-Three nodes expired 2 million of 9 million objects without load. One shared its only vCPU with two busy loops, which allows about 14,000 objects a second. One run each, with the first two changes:
+Three nodes expired 2 million of 9 million objects without load. One shared its only vCPU with two busy loops, which allows about 14,000 objects a second. One run each, with the first two changes, a wait of 2 s and six batches in flight:
 
 | After 94 s | Deleted | Purged | Most tombstones |
 |---|--:|--:|--:|
 | cd7384f | 2,000,000 | 510,000 | 1,845,000 |
 | New | 1,380,000 | 1,163,000 | 333,000 |
 
-The price is that deleted objects vanish later while a member is slow, at 6,000 a second or more.
+The price is that deleted objects vanish later while a member is slow, at about 10,000 a second or more.
 
 ### What an object must cost
 
@@ -302,3 +302,8 @@ Three nodes with eight quiet vCPUs each had their share of the lab's GETs and al
 | A collection's marking during the deletes, ms | 28 to 86 | 15 to 46 |
 
 Two of the three runs are within 1 ms of their control. Each node coordinates a third of the time here, and then allocates 4.5 KB for an object instead of 1.9.
+
+### At full size
+
+Seven separate machines deleted 41,000 a second at 28cb6f7, with a level count of 620,000 tombstones and 26 to 43% of their CPU time idle. A batch has three syncs, usually the retry of a denied key, and waits for the slowest member.
+Six batches of about 0.3 s would give that rate, so 16 are now in flight. That time was inferred from the rate and not measured. One machine had hidden the limit, since its syncs and round trips take almost no time.
