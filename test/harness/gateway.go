@@ -97,10 +97,11 @@ func (g *Gateway) Start() {
 	})
 }
 
-// HasExited reports whether the process with that ID is gone or a zombie.
+// HasExited reports whether the process with that ID is gone or a zombie. The state is that of
+// the first thread, and the process keeps its sockets until the last one has ended.
 func HasExited(pid int) bool {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	return err != nil || strings.Contains(string(status), "\nState:\tZ")
+	return err != nil || strings.Contains(string(status), "\nState:\tZ") && strings.Contains(string(status), "\nThreads:\t1\n")
 }
 
 // GetPID returns the ID of the process that accepts connections, or 0.
