@@ -29,7 +29,12 @@ func TestMembershipSeeds(t *testing.T) { runSeeds(t, firstMembershipSeed, *seedC
 
 func isMembershipSeed(seed uint64) bool { return firstMembershipSeed <= seed && seed < firstBackupSeed }
 
-func getMembershipClusterSize(seed uint64) int { return []int{3, 5, 4, 3, 5, 2, 7, 1}[seed%8] }
+func getMembershipClusterSize(seed uint64) int {
+	if isTransferSeed(seed) {
+		return []int{5, 3}[seed%2]
+	}
+	return []int{3, 5, 4, 3, 5, 2, 7, 1}[seed%8]
+}
 
 // membershipRun injects faults into any node that has ever been started, be it a member or not.
 type membershipRun struct {
@@ -42,28 +47,35 @@ func (r *run) simulateMembership(seed uint64, b *backend) {
 	s := &membershipRun{injector: newInjector(r, rand.New(rand.NewPCG(seed, 1<<32)))}
 	creation := r.recorder.CreateBucket(r.t.Context(), history.Target{})
 	require.True(r.t, creation.IsSuccess(), "%s", creation)
-	ctx, stopClients := context.WithCancel(r.t.Context())
+	if isTransferSeed(seed) {
+		s.runTransferRounds()
+	} else {
+		s.runEpisodes(seed)
+	}
+	s.finishChanges(s.cluster.IsConverged)
+	b.finalMembers = r.cluster.ListMembers()
+	s.t.Logf("membership %d has %d members", s.cluster.GetMembership().Number, len(b.finalMembers))
+	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return !slices.Contains(b.finalMembers, m.Node) })
+	s.endAllFaults()
+	s.checkFinalState()
+}
+
+func (s *membershipRun) runEpisodes(seed uint64) {
+	ctx, stopClients := context.WithCancel(s.t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stopClients()
 	workload := history.Workload{
-		Seed: seed, ClientCount: clientCount, DrawEndpoint: r.drawEndpoint, DrawSize: drawSize,
+		Seed: seed, ClientCount: clientCount, DrawEndpoint: s.drawEndpoint, DrawSize: drawSize,
 		Interval: s.drawDuration(300*time.Millisecond, 1500*time.Millisecond), Contention: []float64{0, 0.3, 0.7}[s.random.IntN(3)],
 	}
-	clients.Go(func() { r.recorder.Run(ctx, workload) })
+	clients.Go(func() { s.recorder.Run(ctx, workload) })
 	for operator := range uint64(operatorCount) {
 		clients.Go(func() { s.runOperator(ctx, rand.New(rand.NewPCG(seed, 5<<32+operator))) })
 	}
 	for range membershipEpisodeCount {
 		s.runEpisode()
 	}
-	stopClients()
-	clients.Wait()
-	s.finishChanges()
-	b.finalMembers = r.cluster.ListMembers()
-	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return !slices.Contains(b.finalMembers, m.Node) })
-	s.endAllFaults()
-	s.checkFinalState()
 }
 
 // runOperator runs commands on any node, and knows nothing about the faults or the other operator.
@@ -233,17 +245,16 @@ func (s *membershipRun) replaceDisk(indexes []int) {
 }
 
 // finishChanges requires that every change ends without an operator once all members run.
-func (s *membershipRun) finishChanges() {
+func (s *membershipRun) finishChanges(isSettled func() bool) {
 	s.endEpisode()
 	var stableTime time.Time
 	number := s.cluster.GetMembership().Number
 	// A step that is committed may not have been adopted yet.
 	s.cluster.WaitUntil("the changes of the members are complete", func() bool {
 		s.installMembers()
-		if latest := s.cluster.GetMembership(); stableTime.IsZero() || latest.Number != number || latest.SelectChanging() != 0 || !s.cluster.IsConverged() {
+		if latest := s.cluster.GetMembership(); stableTime.IsZero() || latest.Number != number || latest.SelectChanging() != 0 || !isSettled() {
 			number, stableTime = latest.Number, time.Now().Add(15*time.Second)
 		}
 		return time.Now().After(stableTime)
 	})
-	s.t.Logf("membership %d has %d members", number, len(s.cluster.ListMembers()))
 }

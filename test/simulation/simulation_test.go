@@ -45,9 +45,11 @@ const (
 
 // run is the state of one seed.
 type run struct {
-	t        *testing.T
-	cluster  *testcluster.Cluster
-	recorder *history.Recorder
+	// resumesPasses ends the effect of suspendPasses.
+	resumesPasses bool
+	t             *testing.T
+	cluster       *testcluster.Cluster
+	recorder      *history.Recorder
 	// hasGateway means that another node than an operation's endpoint may answer it.
 	hasGateway bool
 	// undecidablePeriods are the times in the history during which a damaged failed write may block its key.
@@ -220,6 +222,9 @@ func (r *run) simulate(t *testing.T, seed uint64) {
 	options, b := drawOptions(seed), &backend{isVersioned: isVersioningSeed(seed)}
 	if isMembershipSeed(seed) {
 		options.SpareCount = membershipNodeCount - options.Size
+	}
+	if isTransferSeed(seed) {
+		r.suspendPasses(&options)
 	}
 	clientOptions := history.Options{Endpoints: make([]string, options.Size+options.SpareCount), Backend: b, Bucket: mainBucket, Timeout: requestTimeout}
 	if isHandoffSeed(seed) {
