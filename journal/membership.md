@@ -35,7 +35,10 @@ It has about 2,000 lines of product code.
 ## What remains
 
 A majority of an earlier set of members that is emptied or restored while it is cut off forms a cluster of its own. No disk in it knows better. Since 7e68ff8 such a node stops voting once it meets as many added voters
-as its own cluster has voters. A founder's file could name the change, but the cluster cannot rely on an edit of it.
+as its own cluster has voters.
+
+That was not enough for a cluster that began with one node. A model tester emptied that node's disk and blocked its peer port for 8 s, and the gateway returned 404 for 829 GETs. The first addition now
+writes `member_index` into that node's file, with which it knows no members until a peer tells it. A saved copy of the earlier file still forms a cluster.
 
 A node divides its limit on open files by the members in its file. Later peers take theirs from the reserve for writes.
 

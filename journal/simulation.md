@@ -288,6 +288,9 @@ The seeds did not find the worst regression, that the nodes kept serving after a
 
 History IDs from `crypto/rand` made 71 of 100 seeds differ between two replays. The replay build now seeds that package too.
 
+A system call is a source too, since the runtime hands the processor to another goroutine if it is slow. While Pebble's errors went to standard error, 4 of 100 seeds differed on a busy machine.
+On a quieter one they repeated exactly, and one differed under `strace`, which also showed the writes. Garbage collection was the first guess, but no seed reaches the limit.
+
 ## Handoffs
 
 `test/fault` runs gateways on real processes. A relay between gateway and node delays requests and releases beyond the end of their connection, and drops responses. A relay for the clients would have

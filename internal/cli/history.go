@@ -66,7 +66,7 @@ node. The cluster serves again once all members have joined and are running.`,
 		var id replica.HistoryID
 		names := settings.GetMemberNames()
 		err = changeStoppedStore(settings, command.ErrOrStderr(), func(stopped *store.Store) (err error) {
-			id, err = stopped.ResetHistory(settings.GetFirstMemberNames(), *absentNames)
+			id, err = stopped.ResetHistory(names, *absentNames)
 			if membership := stopped.GetMembership(); membership != nil {
 				names = slices.DeleteFunc(membership.GetNames(), func(name string) bool { return name == "" })
 			}

@@ -59,7 +59,7 @@ toward majorities. plenum status shows the progress, and plenum member remove ab
 		} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return err
 		}
-		added, err := newAdminClient(settings).AddMember(command.Context(), member.Name, address)
+		added, err := addMember(command, settings, member.Name, address)
 		if err != nil {
 			_ = os.Remove(filepath.Dir(path)) // It fails if the directory has other files.
 			return err
@@ -71,6 +71,26 @@ toward majorities. plenum status shows the progress, and plenum member remove ab
 			"Then add %s to each gateway's nodes. Follow the change with: plenum status\n", path, member.Host, member.GetEndpoint())
 		return nil
 	})
+}
+
+// addMember also marks the file of the only first member. That needs a stored membership, so it follows the addition.
+func addMember(command *cobra.Command, settings *config.Config, name, address string) (added admin.AddedMember, err error) {
+	if !settings.IsOnlyFirstMember() {
+		return newAdminClient(settings).AddMember(command.Context(), name, address)
+	}
+	file, err := os.OpenFile(command.Flag("config").Value.String(), os.O_WRONLY, 0)
+	if err != nil {
+		return added, fmt.Errorf("the first addition to a cluster of one node must edit that node's file: %w", err)
+	}
+	defer file.Close()
+	if added, err = newAdminClient(settings).AddMember(command.Context(), name, address); err != nil {
+		return added, err
+	} else if err := config.MarkFoundingMember(file); err != nil {
+		return added, fmt.Errorf("%w; %s is being added, so repeat the command", err, name)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s now begins with %q. Replace your saved copies of it: without that line, %s would form a new cluster on an empty disk.\n",
+		file.Name(), config.FoundingMemberLine, settings.Name)
+	return added, nil
 }
 
 func newMemberRemoveCommand() *cobra.Command {

@@ -2,8 +2,10 @@ package config
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 )
 
 // CheckMember returns why name and its peer address cannot be an entry of [members].
@@ -60,4 +62,23 @@ func (c *Config) DeriveMember(member Member, index int, id string, addresses map
 	}
 	derived.setListeners(member)
 	return &derived
+}
+
+// FoundingMemberLine in the file of a cluster's only first member keeps it from forming a cluster by itself on an empty or old disk.
+const FoundingMemberLine = "member_index = 0"
+
+// IsOnlyFirstMember reports whether the file needs FoundingMemberLine once a member has been added.
+func (c *Config) IsOnlyFirstMember() bool { return len(c.GetFirstMemberNames()) == 1 }
+
+// MarkFoundingMember inserts FoundingMemberLine into file, which is open for writing. It keeps the file's owner, and needs no right to its directory.
+func MarkFoundingMember(file *os.File) error {
+	document, err := readPrivateFile(file.Name())
+	if err != nil {
+		return err
+	}
+	document = append([]byte(FoundingMemberLine+" # Other members have been added.\n"), document...)
+	if _, err := file.WriteAt(document, 0); err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(int64(len(document))), file.Sync())
 }

@@ -54,7 +54,10 @@ func (s *Store) ActivateHistory(ctx context.Context, id replica.HistoryID, isLos
 // of the members that was in progress is undone. The store must serve no one, and be closed afterwards.
 func (s *Store) ResetHistory(firstNames, absentNames []string) (replica.HistoryID, error) {
 	id, membership := replica.NewHistoryID(), s.GetMembership()
-	if membership != nil || len(absentNames) > 0 {
+	if membership == nil && s.options.MemberID != "" {
+		return id, errors.New("this disk is from before its member first reached the cluster")
+	}
+	if membership != nil || len(absentNames) > 0 || s.options.MemberCount == 0 {
 		membership = cmp.Or(membership, replica.NewFirstMembership(firstNames))
 		members := membership.OldVoters
 		for _, name := range absentNames {

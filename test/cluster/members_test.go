@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,4 +137,41 @@ func TestMemberMovesWithoutRestartOfItsPeers(t *testing.T) {
 	c.Nodes[1].RemoveWitness()
 	c.Nodes[1].Start()
 	waitForMembers(c, c.Nodes[1], c.Nodes...)
+}
+
+func TestOnlyFirstMemberFormsNoClusterAfterAnAddition(t *testing.T) {
+	c := startMemberCluster(t, 1)
+	first, backup := c.Nodes[0], filepath.Join(t.TempDir(), "data")
+	first.Kill()
+	require.NoError(t, os.CopyFS(backup, os.DirFS(first.GetDataDirectory())))
+	first.Start()
+	c.WaitUntilConverged()
+	others := []*harness.Node{c.AddNode(first), c.AddNode(first)}
+	startNodes(others...)
+	waitForMembers(c, first, c.Nodes...)
+	require.NoError(t, first.OpenBucket("tiles").Put(t.Context(), "later", []byte("later")))
+	replaceDisk := func(source string) {
+		for _, node := range c.Nodes {
+			node.Kill()
+		}
+		first.RemoveWitness()
+		require.NoError(t, os.RemoveAll(first.GetDataDirectory()))
+		require.NoError(t, os.CopyFS(first.GetDataDirectory(), os.DirFS(source)))
+	}
+
+	for _, source := range []string{t.TempDir(), backup} {
+		replaceDisk(source)
+		first.Start()
+		time.Sleep(2 * time.Second) // A cluster of one forms in less.
+		require.Equal(t, 503, first.OpenBucket("tiles").Get(t.Context(), "later").Status)
+		startNodes(others...)
+		waitForMembers(c, first, c.Nodes...)
+		require.Equal(t, "later", string(first.OpenBucket("tiles").Get(t.Context(), "later").Body))
+	}
+
+	replaceDisk(backup)
+	runMemberCommand(t, first, "history", "reset")
+	first.Start()
+	waitForMembers(c, first, first)
+	require.Equal(t, "kept", string(first.OpenBucket("tiles").Get(t.Context(), "kept").Body))
 }
