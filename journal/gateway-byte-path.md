@@ -59,4 +59,30 @@ of overwritten tiles would then end short when a node fails. All of this is on l
 47,400 a second, and needs a P of 89 µs. That is a third of nginx's, and the best variant here took 220. So the target is missed, at 1.6 to 1.9 times.
 
 **The 10:1 mix** ran once: 8,600 GET/s directly, and then 11,900 through the gateway, which took 328 µs a request, or about 4 of the 22 cores. So the gateway is not why the mix has a third of the rate of GETs alone.
-The direct run was the first to touch that much memory, which may explain its lower rate. Neither was profiled.
+The direct run was the first to touch that much memory, which explains its lower rate: on memory that had been written once before, it served 19,400.
+
+## The 10:1 mix
+
+A profile of the mix through the gateway, with seven nodes on seven cores, shows why it has a third to a half of the rate of GETs alone. Each PUT is stored seven times, on the same cores.
+
+| Share of the cores | |
+|--:|---|
+| 24% | The nodes write bodies into the memory file system, mostly to allocate and clear pages |
+| 14% | They send, receive, encrypt and decrypt those bodies |
+| 3% | MD5 |
+| 6% | They send tiles to the gateway |
+| 28% | All else on the nodes, in small parts |
+| 16% | The gateway. Downloads take about 7 points, and upload bodies 1. |
+| 9% | Idle |
+
+The gateway took 223 µs for a request of the mix, and 203 for a GET, so it has no cost that is particular to the mix. The largest that could be removed is the copy of the first 256 KiB, with 3.5% of the cores, and it is what lets a failed download start again.
+
+MIXRESULT
+
+## Each operation
+
+`gateway_operations.sh` times 45 cases with one client, directly and through the gateway, on three memory-backed nodes. In one run, a read of up to 700 KB took 0.1 to 0.2 ms longer, and a small write 0.2 to 0.7 ms, since it
+has a release. Large PUTs and copies took up to 1.3 times as long. The worst gap is one large download: 6 MB took 2.9 ms instead of 1.5, and a range of a scan 18 instead of 9.5.
+
+Chunks of 1 MiB instead of 256 KiB made that worse, 4.8 ms against 3.4 in two runs each, and changed nothing at 40 MB. nginx took 3.7 and 5.1 ms. On loopback the gateway's one goroutine runs the TCP processing of both connections, which limits
+a stream to 1.2 to 2 GB/s. That is above a link of 10 Gbit/s, so nothing was changed.

@@ -23,6 +23,25 @@ they are, against the median node. A delay of all nodes therefore moves nothing,
 **How much to move.** A share that halves and doubles, instead of an exclusion: a starved node is fast while it is idle, so an excluded node would pass any test and get its whole load back. The last 1/256 of the share
 is the measurement. A request draws at random, since a draw by key could leave the hottest key on the slow node. The moved keys all have the same second node, so caches still add up.
 
+**Repeating late reads** is the other design: a read leaves a node that is silent for 10 ms after a response is late, within the retry budget. Commit a751f73 has a switch for each design alone. Seven nodes and the gateway
+shared eight cores of a busy machine, with objects of up to 16 KiB. The figures are GET latencies in ms, for each run of 4 or 5 s.
+
+| Design | Stops of up to 300 ms, half of the time: p99 | Slowest | Stops of up to 60 ms, 30% of the time: p99 | Slowest |
+|---|---|---|---|---|
+| 5,000 requests/s, before | 90 | 343 | 39 | 127 |
+| Repeating alone | 54 | 553 | 54 | 104 |
+| Routing alone | 8 | 240 | 9 | 46 |
+| Both | 13 | 51 | 35 | 75 |
+| 8,000 requests/s, before | 42, 49, 217 | 314, 631, 383 | 61, 50, 57 | 98, 103, 91 |
+| Routing alone | 7, 12, 172 | 154, 288, 345 | 28, 45, 17 | 71, 91, 53 |
+| **Both** (84e4964) | 13, 15, 197 | 46, 56, 413 | 30, 20, 16 | 69, 59, 46 |
+
+Other jobs disturbed the third runs of the first column, whose p50 was 26 to 57 ms instead of 2. Without a fault the p99 was 23 to 62 ms at 8,000 requests/s, with either build, so the shorter stops are now within this machine's noise.
+The same holds for the quota: 63 to 94 ms before, and 43 to 86 after.
+
+Repeating alone fails: a budget of 2% cannot cover the 14% of the reads that meet a stop, and a larger one would duplicate cold reads. Routing sets the p99. Repeating then covers the few requests that still measure the slow node,
+and cuts the slowest from about 250 to 50 ms. So it applies only to a node whose share is reduced. The cold run at 90% load had one failover with both, no reduced share at its end, and 0.62 bytes read per byte served.
+
 ## Slow members
 
 A slow node is also a member of the others' quorum rounds. That needed no change. In virtual time, with a round trip of 3 ms and members that pause for a third of the time, the p99 of a healthy node's reads was, in ms:
