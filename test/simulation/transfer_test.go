@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"plenum/internal/repair"
 	"plenum/internal/replica"
 	"plenum/internal/testcluster"
@@ -99,7 +101,9 @@ func (s *membershipRun) runTransferRound(round int) {
 }
 
 func (s *membershipRun) writeWithoutMissed(key *divergentKey, others []int) {
-	key.beforeRead = append(key.beforeRead, s.cluster.Drop(key.selectApplies().To(key.missed...)))
+	// A node applies the records of its transfer by a call to itself.
+	isRemote := func(message *testcluster.Message) bool { return message.From != message.To }
+	key.beforeRead = append(key.beforeRead, s.cluster.Drop(key.selectApplies().To(key.missed...).And(isRemote)))
 	s.recorder.Put(s.t.Context(), history.Target{Endpoint: others[0], Key: key.name}, 32)
 }
 
@@ -146,6 +150,7 @@ func (s *membershipRun) changeVoters(absent []int) {
 	for deadline := time.Now().Add(time.Duration(count) * time.Minute); s.cluster.GetMembership().SelectChanging() != 0 && time.Now().Before(deadline); {
 		time.Sleep(time.Second)
 	}
+	require.True(s.t, len(absent) > 0 || s.cluster.GetMembership().SelectChanging() == 0, "the change is incomplete, although all members run")
 }
 
 func (s *membershipRun) readDivergentKey(key *divergentKey) {
