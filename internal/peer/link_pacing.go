@@ -53,7 +53,8 @@ func (s *socket) sampleLink() (sample scheduler.LinkSample, err error) {
 	return scheduler.LinkSample{
 		Time: time.Now(), DeliveredBytes: info.Bytes_acked, RetransmittedPackets: uint64(info.Total_retrans), HasUnsentBytes: info.Notsent_bytes > 0,
 		BusyTime: time.Duration(info.Busy_time) * time.Microsecond, ReceiverLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond,
-		RoundTrip: time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		SegmentBytes: uint64(info.Snd_mss),
+		RoundTrip:    time.Duration(info.Rtt) * time.Microsecond, MinRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, nil
 }
 

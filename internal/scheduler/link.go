@@ -18,10 +18,10 @@ const (
 	linkRateGrowth, linkRateDecay, minLinkRateUse = 1.5, 0.95, 0.6
 	// A link is congested if for congestionTime, and for two round trips, a connection has unsent bytes, delivers less than
 	// maxCongestedRateUse of its rate, and loses packets or has minQueueDelay. Jitter alone shows only the last.
-	congestionTime, maxCongestedRateUse, minQueueDelay = 2 * LinkSampleInterval, 0.9, 500 * time.Microsecond
-	// The kernel sends in bursts and acknowledges late, so a shortfall of up to maxBurstBytes shows nothing. On a link that
+	congestionTime, maxCongestedRateUse, minQueueDelay = 2 * LinkSampleInterval, 0.9, 2 * time.Millisecond
+	// The kernel sends in bursts and acknowledges late, so a shortfall of up to maxBurstBytes and unsettledSegments shows nothing. On a link that
 	// has lately been congested, the bursts last burstTime.
-	minBurstBytes, maxBurstBytes, burstTime = 4 << 10, 64 << 10, 250 * time.Microsecond
+	minBurstBytes, maxBurstBytes, unsettledSegments, burstTime = 4 << 10, 64 << 10, 6, 250 * time.Microsecond
 	// A stalled host also looks congested, but at random rates, and mostly below minCongestedRateUse. Congestions agree if their
 	// rates are within maxCapacityRatio, and the second is within linkMemoryPeriods of the first one's hold.
 	minCongestedRateUse, maxCapacityRatio, linkMemoryPeriods = 0.25, 2, 10
@@ -38,6 +38,7 @@ type LinkSample struct {
 	DeliveredBytes, RetransmittedPackets uint64
 	// The connection had unacknowledged bytes for BusyTime. For ReceiverLimitedTime of that, the receiver's window was full.
 	BusyTime, ReceiverLimitedTime time.Duration
+	SegmentBytes                  uint64
 	HasUnsentBytes                bool
 	RoundTrip, MinRoundTrip       time.Duration
 }
@@ -126,6 +127,6 @@ func (p *LinkPacer) isCongested(sample *LinkSample) bool {
 	// The kernel counts these times in ticks of up to 10 ms.
 	linkLimitedTime := sample.BusyTime - start.BusyTime - (sample.ReceiverLimitedTime - start.ReceiverLimitedTime)
 	hasQueue := sample.RoundTrip >= sample.MinRoundTrip+max(minQueueDelay, sample.MinRoundTrip/8) || sample.RetransmittedPackets > start.RetransmittedPackets
-	isShort := float64(sample.DeliveredBytes-start.DeliveredBytes+maxBurstBytes) < maxCongestedRateUse*p.rate*duration.Seconds()
+	isShort := float64(sample.DeliveredBytes-start.DeliveredBytes+maxBurstBytes+unsettledSegments*sample.SegmentBytes) < maxCongestedRateUse*p.rate*duration.Seconds()
 	return hasQueue && isShort && sample.getRateSince(start) >= minCongestedRateUse*p.rate && linkLimitedTime >= duration*3/4
 }

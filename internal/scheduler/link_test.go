@@ -102,3 +102,19 @@ func TestLinkPacerDoesNotHalveTheRateOfASlowReceiver(t *testing.T) {
 	rate, _ := m.run(time.Minute)
 	require.Greater(t, rate, 0.98*m.capacity)
 }
+
+// Loopback and jumbo frames deliver two large segments at a time, and a busy receiver acknowledges them late.
+func TestLinkPacerRaisesTheRateOfAConnectionWithLargeSegments(t *testing.T) {
+	const segmentBytes, burstBytes = 65483, 2 * 65483
+	var pacer LinkPacer
+	sample := LinkSample{Time: time.Unix(1e9, 0), SegmentBytes: segmentBytes, HasUnsentBytes: true, RoundTrip: 5 * time.Millisecond}
+	var rate, sentBytes float64
+	for range 3 * time.Second / LinkSampleInterval {
+		rate = pacer.Update(sample)
+		sentBytes += min(rate, maxLinkRate) * LinkSampleInterval.Seconds()
+		sample.Time, sample.BusyTime = sample.Time.Add(LinkSampleInterval), sample.BusyTime+LinkSampleInterval
+		sample.DeliveredBytes = uint64(sentBytes) / burstBytes * burstBytes
+		require.Zero(t, pacer.agreementCount)
+	}
+	require.Greater(t, rate, 1e9)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"plenum/internal/record"
 	"plenum/internal/replica"
@@ -68,7 +69,9 @@ func (s *Store) scanChanges(since replica.LogPosition, limit int, reply *replica
 		if g.Number < since.Segment || isPageFull() {
 			continue
 		}
-		if err := s.log.ScanFrames(g.Number, max(position.GetOffsetIn(g.Number), 0), visit); err != nil {
+		// If a deleted segment had frames after since, the next frame shows the gap.
+		err := s.log.ScanFrames(g.Number, max(position.GetOffsetIn(g.Number), 0), visit)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("list the changes after commit %d: %w", since.Commit, err)
 		}
 	}
