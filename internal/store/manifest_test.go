@@ -170,6 +170,9 @@ func (h *harness) collectImagesAtSyncs() (getImages func() []*vfs.MemFS) {
 	})
 	return func() []*vfs.MemFS {
 		h.inject(nil)
+		// A compaction can still be in the injector.
+		mutex.Lock()
+		defer mutex.Unlock()
 		require.Greater(h.t, len(images), 8)
 		return images
 	}
