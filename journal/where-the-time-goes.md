@@ -90,3 +90,31 @@ with slow machines, and the system failed it. No answer was wrong.
 The second run could not separate slow hosts from a regression by the smaller block cache, and no run has lasted an hour. With 180 million objects on each of seven machines,
 does the load start without a refusal? Do memory, disk use and index depth level off during `day`, does expiry keep up there, and does a request fail in one of its six faults?
 One machine cannot hold those objects, so the cluster is again seven servers and two generators.
+
+## The table of the third run
+
+The build was ed26f7f for the first four rows, and 28cb6f7 for the others, on the same data. The flags were `--lab-spacing --warm --phase 60s --gateway-port 8080`. The hosts stole
+under 1% when the machines started, and later up to 67% of single machines for tens of seconds. **No request failed and no answer was wrong,** in 180 million requests of the first build.
+
+| Phase | Took | Limit | Half / 90% / last | Computing, on disk, idle, stolen | Why the last were last |
+|---|---|---|---|---|---|
+| Seeding on six machines | 726 s | 73 s | 626 / 726 / 726 s | In a spot check 32 to 43%, 4 to 7%, 49 to 63%, 1% | Not attributed |
+| One node copies 80 million missed writes | 394 s | 32 s | Not recorded | The returning node: 59%, 8%, 32%, 1%. Donors: 45 to 49%, 7%, 36 to 45%, 2 to 12% | |
+| GET during that catch-up | p50 10 ms, p99 80. The control had 113, and the next two minutes 18. | 6.8 ms, 16 | Worst second 819 ms | One generator lost 16% during the catch-up, and 38% during the control | Stolen time. The verdict `met` therefore says nothing about harm. |
+| `day`: 3,605 s, 159 million requests, six faults, 120 scan transfers, 708,000 recorded operations | GET p50 8 to 9 ms, p99 100, slowest 7.8 s | The same | The generators' p99s: 55 and 451 ms | Servers: 45 to 52%, 7%, 30 to 44%, 3 to 18% | See below |
+| Expiry of 40 million objects, collection included | 935 s, or 43,000 a second. GET p99 27.6 ms against 20.0. | 800 s is the target | Level, with 0.6 to 0.8 million tombstones | In a spot check 26 to 43% idle | Waiting: six batches were in flight, and each took about 0.3 s |
+
+- **The load started without a refusal,** so the 503s of the second run needed its slow hosts. A restart took 0.96 s, and the repair of 30 keys 3.9 s and 0.44 MB.
+- **`day` missed three limits.** Requests took over 1 s on four occasions.
+  - For a minute one generator, which ran a gateway too, lost 51% of its time and had 6% idle. Its requests queued for up to 7.8 s, whichever node served them. The other generator had no slow request then.
+  - A node lost 67%, and its requests stayed there for over 1 s. The gateway now routes by latency ([gateway.md](gateway.md)).
+  - On a node that lost 58%, only the GETs of the most overwritten key took 1.2 s. Their shared write-back fetched the record from the slow local disk, and the budget for repeats was spent. eb18f70 fixed that.
+  - Two requests were slow at once on two nodes, which was not analyzed.
+- **Memory does not grow, although the verdict says so.** The peaks by thirds were 1.74, 1.82 and 2.04 GiB. All nodes peaked in the five minutes of that generator's backlog, and had 1.3 to 1.5 GiB in the first and the last ten minutes.
+- **Disk use did not level off:** 33.1, 35.6 and 38.0 GB. The index stayed at 11.5 GB. The log grew by 6 GB an hour, since dead decisions are dropped only when they are half of all. At this rate that takes about three more hours.
+
+## The fourth question
+
+On one machine, a power loss is a file system that is shut down, and all nodes share one kernel and one clock. Does a recorded history stay correct when separate machines lose
+their unsynced writes and their connections end without a reset: one, three, four and all seven at once? And does a request through a gateway fail when a machine is silently cut off or frozen?
+The load is small, so seven servers with two cores and one client with four are enough.
