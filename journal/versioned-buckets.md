@@ -71,19 +71,37 @@ The checker now requires descending times without exception. A 404 shows the abs
 
 ## Cost
 
-`scripts/bench/versioning.sh` with `OBJECT_COUNT=100000 DURATION=3s`, at commit 993eb91. Seven nodes shared 24 vCPUs and one disk of a busy host. Each cell has three alternating runs, in their order.
+`scripts/bench/versioning.sh` with `OBJECT_COUNT=200000 DURATION=3s`, before the change to listings below. Seven nodes shared 24 cores and one disk of an otherwise idle AMD EPYC machine. Each cell has three alternating runs, in their order.
 
-| | Unversioned | Versioned |
-|---|--:|--:|
-| GET/s of 4 KiB, in thousands | 95, 160, 247 | 138, 250, 139 |
-| Listings/s | 2,198, 2,927, 4,020 | 2,365, 3,493, 2,231 |
-| A page behind the deleted keys, in ms | 8.0, 6.3, 4.9 | 7.7, 6.0, 6.3 |
-| PUT/s of new 64 KiB objects | 2,618, 3,283, 3,871 | 3,040, 2,952, 2,776 |
-| Overwrites/s | 124, 860, 1,028 | 2,359, 1,231, 2,639 |
-| Batch deletes of 100,000 keys, in s | 1.1, 0.8, 0.6 | 1.7, 1.7, 1.5 |
+| | 993034b | Unversioned | Versioned |
+|---|--:|--:|--:|
+| GET/s of 4 KiB, in thousands | 197, 236, 186 | 208, 222, 222 | 204, 214, 221 |
+| Listings/s | 3,411, 4,067, 3,831 | 3,644, 3,706, 3,931 | 3,272, 2,972, 3,099 |
+| A page behind the deleted keys, in ms | 6.8, 5.4, 5.8 | 5.5, 7.1, 6.5 | 6.8, 7.5, 7.1 |
+| The same once their tombstones are collected | 6.2, 5.0, 5.2 | 5.3, 6.9, 5.6 | 6.3, 6.3, 7.0 |
+| PUT/s of new 64 KiB objects | 3,901, 3,950, 3,390 | 4,027, 4,149, 3,728 | 3,976, 3,751, 3,793 |
+| Overwrites/s of 64 KiB | 3,647, 968, 953 | 1,027, 3,974, 3,369 | 953, 962, 993 |
+| Batch deletes of 200,000 keys, in s | 1.8, 1.5, 1.6 | 1.5, 1.8, 1.4 | 3.4, 3.1, 2.9 |
 
-The host's noise exceeds the targets of 5% for reads and 10% for PUTs, so those are not shown. Batch deletes run at 0.47 of the unversioned rate by the medians, just short of the target of a half.
-Why the unversioned overwrites were slower was not examined; only they free space.
+- **Overwrites** ran at either about 1,000 or 3,500 a second, also at 993034b. They follow 7 GB of PUTs, so a limit of the disk is the likely cause; that was not examined, and no versioned run had the higher rate.
+  With 20 KiB bodies and no PUTs before, on eight busy cores, three pairs had 0.60, 0.61 and 0.62 of the unversioned rate, at 1.6 times the CPU time.
+- **Batch deletes** had 0.44, 0.58 and 0.48 of the rate. Each needs two synced commits in sequence instead of one (V1), and reads its bases. The profile is flat: on a peer, a third is Pebble's flushes and compactions, and a quarter the committer.
+- **Listings** had 0.8 of the rate. Each member of the majority allocated a lineage for every entry, even for a digest. A scan now decodes into one lineage, and a page takes its copies from an arena. On three nodes that cut the extra
+  CPU time of a page from 21%, 12% and 21% to 7%, 6% and 13%; on seven it is 6%, 11% and 11%. What is left is 33 more bytes in each entry.
+
+### Undelete beside viewers
+
+Three nodes on seven cores brought back 40,000 objects beside 2,000 GETs a second, whose p99 was 1.8 ms before. Each row is one run, and the disk was busy with other work.
+
+| Keys in a batch | Limit, in keys/s | Seconds | GET p99, ms |
+|--:|--:|--:|--:|
+| 1,000 | None | 4.0 | 9.5 |
+| 1,000 | 4,500 | 9.1 | 5.5 |
+| 250 | None | 5.9 | 6.9 |
+| 250 | 4,500 | 15.9 | 4.1 |
+| 100 | 4,500 | 55.8 | 2.6 |
+
+The scheduler does not pace the removals while CPUs are idle, but each batch is a burst on all nodes at once. Smaller batches did not keep the rate that five minutes for a million need, so the command keeps batches of 1,000 and paces itself at 4,000 keys a second.
 
 ## What failed
 
