@@ -85,11 +85,11 @@ func (c *comparison) hasDenseSurplus() bool {
 }
 
 // hasScatteredSurplus reports whether most parts of a full split have a dense surplus, as
-// when the donor has missed deletes or overwrites of random old objects.
+// when the donor has missed deletes or overwrites of random old objects. A part that this member nearly lacks is no such sign.
 func hasScatteredSurplus(parts []comparison) bool {
 	denseCount := 0
 	for index := range parts {
-		if parts[index].hasDenseSurplus() {
+		if part := &parts[index]; part.hasDenseSurplus() && part.local.Count > part.donor.Count/bulkOverlap {
 			denseCount++
 		}
 	}

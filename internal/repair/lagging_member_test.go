@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +57,24 @@ func TestLaggingMembersCopyOnlyOnceTheOthersVote(t *testing.T) {
 		h.WaitUntilVoting()
 		require.Zero(t, len(earlyFetches.GetMessages()))
 		require.Equal(t, h.Nodes[0].GetStatus().ObjectCount, h.Nodes[1].GetStatus().ObjectCount)
+	})
+}
+
+func TestInterruptedRecoveryOfAnEmptyDiskContinuesInBulk(t *testing.T) {
+	runCluster(t, testcluster.Options{Size: 3, ManualRepair: true}, func(t *testing.T, h *harness) {
+		const count, copiedCount = 64_000, 1500
+		items := h.newItems(0, count, 1)
+		h.write(h.getMembers(0), items...)
+		h.write([]int{0}, items[count-copiedCount:]...)
+		h.reboot(0)
+		var keyCount atomic.Int64
+		h.Observe(testcluster.Requests("Fetch").From(0).And(func(message *testcluster.Message) bool {
+			keyCount.Add(int64(len(message.Request.(*replica.FetchRequest).Keys)))
+			return false
+		}))
+		h.StartRepair()
+		h.WaitUntilVoting()
+		require.Equal(t, h.Nodes[1].GetStatus().Digest, h.Nodes[0].GetStatus().Digest)
+		require.Less(t, keyCount.Load(), int64(1000), "keys that were fetched singly")
 	})
 }
