@@ -288,3 +288,8 @@ Their gains are from profiles.
 The disk's limit at full size is 2.5 million records/s, and this is a fifth of it. Flushes and compactions are still 43% of the receiver's CPU time, and with scattered writes no setting got below 3.7 passes.
 The committer takes about 1.4 µs for a record, and waits for the 0.6 µs that encode its index batch, which bounds the rate near the ceiling. Getting within twice the limit needs a second tree for the copied records, which every read would
 have to merge, and a committer that is not one goroutine. With real tiles the index is 2% of a record's cost, so neither would shorten the lab's catch-up.
+
+### An interrupted copy resumed by key
+
+At full size, a node that was restarted with 6 of 146 million objects went on at 28,000 records/s. A recovery lists a range whole if most parts of the split have [a dense surplus](resume-quorum.md#the-lagging-member) on the donor, and the fifteen
+parts that the node lacked counted as that. So the partly copied sixteenth was fetched by key, one batch at a time. Parts that are copied in bulk no longer count (1595240).

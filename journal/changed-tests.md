@@ -309,3 +309,5 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | `TestBatchDeleteWaitsBrieflyForATrailingMember` | It expects the new bound of 3 s instead of 250 ms, still exactly. |
 | `TestRunBuilderEqualsInsertions` | It compares every search with a map instead of the trees' shapes, which now differ. |
 | `TestTakeLowestNewTombstone` | It is `TestTakeNewTombstones`, and also checks the highest versions. |
+| `TestSendBufferOfADonorFollowsItsLink` | Removed with the limit that it tested. `scheduler/link_test.go` tests the pacer that replaced it. |
+| `TestConcurrentBlobWriteBacksSucceedOnASaturatedLink`, `TestDownloadAvoidsASlowLinkAlthoughTheOtherPeerEstimatesLate` | The mark is gone, and the faults and limits are unchanged. |

@@ -72,7 +72,43 @@ Two donors shared a link behind a token bucket, beside 300 GET/s of 16 KiB throu
 | 200 Mbit/s, with the token bucket in a router; against a61c090 | 0.8; 1.8 to 2.9 | 8.7; 20.5; 6.5 | 9.0; 23.0; 6.5 |
 
 **Both miss the target,** and the limit gains only at the median of the first two rows. We guessed that the sender's own kernel had already bounded the queue there, and kept the limit for a queue in a switch. The last row came
-later, and refutes that gain. The cause was not examined: either the limit does not take effect, or the queue fills in the 150 ms between its updates. Unless that is fixed, `limitLinkQueue` should be removed.
+later, and refutes that gain. The cause was not examined: either the limit does not take effect, or the queue fills in the 150 ms between its updates. It was removed.
+
+## Pacing the link
+
+A limit in flight still fills the queue up to that limit, and a link that is always busy delays every read behind it. A donor now has the kernel pace its replies (a08347c). The rate follows their demand, which spreads each reply over time.
+When the connection delivers less than that rate, with unsent bytes and a longer round trip, the link is the limit. After three such measurements that agree, the donor keeps to a part of it for a minute. On the puller, a window bounds the fetches in flight,
+which would otherwise reach their timeout at the lower rate.
+
+`link.sh` has two donors behind one router, and GETs of 16 KiB that take a fifth of the link. Each cell is one run on a busy machine, with the GET p50 and p99 in ms without and during the catch-up, and its share of the link.
+
+| Link | Before (cd7384f) | Paced (3b2d9a1) |
+|---|---|---|
+| 200 Mbit/s | 0.9, 1.7; 9.2, 18.9; 0.65 | 1.05, 2.4; 1.05, 6.1; 0.18 |
+| 1 Gbit/s | 0.6, 2.5; 3.5, 14.1; 0.62 | 0.6, 1.1; 0.8, 4.1; 0.31 |
+
+**The median is unharmed, and the p99 still misses.** These runs last 30 s, of which the first probes take about 2, with a p99 of 7 to 9 ms. At 1 Gbit/s the other seconds had 2 to 5 ms. We did not find out how much of that is the link, and how much the CPUs that the three nodes share.
+The earlier column also had the script's own polling on the link, which for a while we took for the pacer's fault.
+
+- **The kernel paces in bursts of 64 KiB** on a short path, whatever the rate. That is 2.6 ms at 200 Mbit/s, and the first version also read the steps in the delivered bytes as congestion, down to its lowest rate. On a link that is known to be slow, a donor
+  now writes records of 0.25 ms, which the kernel does not join.
+- **The same mistake came back with large segments.** On loopback a burst is 128 KiB. With seven loaded nodes, all donors held 1 MiB/s for over 85% of their samples, and 8 million writes took about 85 s instead of 40. The first copy of an empty disk at full size made 46,000 records/s,
+  which fits that cause. The unit tests had a fluid model, and the runs of the record cost had no reads, so neither showed it. The allowed shortfall now includes six segments, and a queue must have 2 ms (7642bcb).
+- **Delay alone is no signal.** The hosts of the full-size runs add several milliseconds at random, so a controller with a delay target would have stopped every catch-up there. That was not tried.
+
+## Stolen time, and saturated CPUs again
+
+Stolen time lowered both the used and the idle time, so such a donor seemed to have room. It now counts as used. Only a model tests that.
+
+`saturation.sh`, three runs at once on a quiet machine, with six vCPUs for each three nodes. The later build still had the pacer's mistake with large segments, which may have slowed it.
+
+| CPUs saturated by | GET p99 during the catch-up at 993034b, ms | Now | Thousand records in 8 s at 993034b | Now |
+|---|---|---|---|---|
+| Clients | 13.6, 12.3, 13.3 | 8.7, 8.5, 7.7 | All 640 | 79, 79, 56 |
+| Other programs | 23.6, 25.1, 25.1 | 22.5, 23.6, 21.0 | 107, 537, 230 | 89, 89, 83 |
+
+Four runs of the scale test at the lab's load had that mistake too, and so measure only how little a slow catch-up changes: seconds with a p99 of 10 to 60 ms came every 5 to 15 s, with and without one. Each node collected its garbage about every 12 s, and marked for 20 to 30 ms.
+The returning node got GETs only in the first second of the load, before the generator's first health check, and once its catch-up had ended.
 
 ## Results
 
@@ -111,10 +147,9 @@ Beside saturating clients the GET rate fell by 28% before and by 38% now. The re
 
 - **The returning node is bound by compaction.** In a trace of one second at [full size](where-the-time-goes.md), its streams waited for level 0 for 90% of the time. So its small commits were an effect, and larger ones would not help.
   Three levels cost at least 5.3 passes. By the earlier runs, [tables that end at the gaps](catch-up.md#compaction) would save about 40% of the compaction, or a fifth of the node's CPU time. Only ingesting sorted runs beside the log would come near
-  the 1.8 µs of a rebuild, and the index would then no longer be a prefix of the log. Neither was built.
+  the 1.8 µs of a rebuild, and the index would then no longer be a prefix of the log. [The third round](catch-up.md#the-third-round) built the first, and says why not the second.
 - **A collection still marks for 100 ms of CPU time** on a loaded node, and a second with one has a p99 of 10 to 30 ms against 3 to 4. By their object counts, the entry cache, the block cache and the connections have similar shares.
 - **Donors allocate about 550 bytes for a record,** of which 250 are Pebble's blocks: it has no read that bypasses its cache. The rest would be a tenth of a donor's garbage at the lab's load, and was left.
-- **After a power cut with two lagging members,** five nodes list each one's keys at the same time, so listing in parallel would not shorten the outage. That needs [an index in commit order](resume-quorum.md#the-lagging-member).
 
 ## A catch-up at 0%
 
