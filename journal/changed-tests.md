@@ -311,3 +311,12 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | `TestTakeLowestNewTombstone` | It is `TestTakeNewTombstones`, and also checks the highest versions. |
 | `TestSendBufferOfADonorFollowsItsLink` | Removed with the limit that it tested. `scheduler/link_test.go` tests the pacer that replaced it. |
 | `TestConcurrentBlobWriteBacksSucceedOnASaturatedLink`, `TestDownloadAvoidsASlowLinkAlthoughTheOtherPeerEstimatesLate` | The mark is gone, and the faults and limits are unchanged. |
+
+## Versions, hedged reads and DeleteBucket
+
+| Test | Change |
+|---|---|
+| `test/history/version_check.go` | Stricter. A 404 shows the absence of all versions above its marker. The reads of a backup's checkpoints are exempt, as before, because a restore drops redundant markers. |
+| `TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack` | It drops the query with which its earlier read would now bypass the write-back. The assertions are unchanged, and fail without the check for a purge. |
+| `TestDeleteBucketWithALateMarkSucceedsInItsFirstRetry` (renamed), `TestSlowWriteCancelsALaterMark` | They hold the mark instead of the listings, which no longer delay it. The assertions are unchanged. |
+| `TestReadDoesNotWaitForTheHungDiskOfAFailedWrite`, `TestDeleteBucketWithSlowListingsSucceedsAtOnce` | No longer expected to fail. The first allows 0.5 s instead of 2 s, and has more cases. |
