@@ -43,6 +43,9 @@ writes `member_index` into that node's file, with which it knows no members unti
 
 A node divides its limit on open files by the members in its file. Later peers take theirs from the reserve for writes.
 
+On cores that other programs starved, a new node took 42 to 68 s to copy about 60,000 small objects beside viewers, and 1 s without them. Most times are just above a minute, which suggests
+that the donors' pacer took the stalls for a congested link and held its rate. That is unconfirmed.
+
 The model has no forks. Scripted tests on the real code cover forks and resets.
 
 ## Evidence
@@ -55,3 +58,4 @@ The model has no forks. Scripted tests on the real code cover forks and resets.
 | Seeds 90,000 to 90,059, without anti-entropy | All 60 pass. Of the first 12, 4 fail if rounds of earlier members count, and 7, 4 and 1 without the transfer of records, promises and votes. None of 24 needs the rule for a missed transfer. |
 | `scripts/check-safeguards.sh` | Each of the 9 patches `members-*` fails a scripted test |
 | `scripts/bench/members.py -- --scale 0.2`, with 50,000 keys of 1 to 4 KiB; one run, all processes on ten shared cores | 1,408,340 requests, none failed or wrong. Three to seven nodes took 38 s, a replacement 24 s, and two removals 26 s. The p99 of GETs was 11 ms before, and 233 ms in the worst second, while four nodes copied on the same cores. |
+| The same with `--kill` and `--scale 0.02`, and 5,000 keys; one run | 53 kills, and 263,961 requests, none failed or wrong |
