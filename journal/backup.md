@@ -62,16 +62,60 @@ The simulation found one bug. An expiry that was interrupted among its concurren
 S3 can only append versions. A key without any gets the whole chain, and a second run recognizes its own prefix by ETags. In the original bucket the same state can be a client's deliberate removal,
 and the version IDs tell the two apart. If the newest version is damaged, the restore adds a delete marker, so that no viewer takes an older tile for the current one.
 
+## Failures that showed late
+
+- **`verify` passed a target without some of its copies.** It read the marker before it began to check copies, and it excused a missing copy of the last segment forever, because a follower
+  may be about to write it. It now waits 5 s for the last segment's and manifest's copies, and then reports them like any other.
+- **An outage of an S3 target showed after 35 s,** when the client had made its twelve attempts. Fewer attempts would make each short outage repeat up to 2 GiB of a first copy. So the client
+  keeps them, and passes each failed one to the log and the cluster's status. A target that accepts a request and never answers still shows only as lag, until the request's timeout.
+
 ## Speed
 
-[Performance](../docs/performance.md#backup) has the figures. Each is a single run.
+[Performance](../docs/performance.md#backup) has the final figures.
 
-- **A pass costs what has changed.** Thirty changes transferred 45 KiB among 1 million objects, on an earlier build, and 47 KiB among 4 million.
-- **Flat memory has not been shown.** The first pass peaked at 509 MiB with 1 million objects and smaller caches, and at 795 MiB with 4 million. The table of packs, which a manifest needs, grows with their count. The planned run with 18 million objects was not made.
-- **A first backup misses the rate of a bare copy,** with 11 to 28% of it at 16 KiB and 37 to 63% for tiles. The bare copy reads from memory, and the nodes from a cold disk.
-  The likely cause, not verified, is that `Fetch` reads small bodies one at a time in each of eight streams. Try to merge adjacent reads first.
-- **A restore to a cluster is limited by its PUTs.** It has 63 to 88% of the rate of `plenum bench`, which at 16 KiB is itself only about twice that of rclone.
-- **A restore of tiles from MinIO to files** has 29% of a bare copy. A deeper prefetch has not been tried.
+### 18 million objects
+
+One run of `backup_lag.sh` at cd7384f, with three memory-backed nodes and eight packs at a time. The first pass took 327 s: 180 s to list the keys, and 100 s to read their records.
+It left an index of 1,707 MiB and a manifest of 645 MiB.
+
+| Objects | Resident MiB of the first pass | Traffic of a pass after 30 changes |
+|--:|---|--:|
+| 0.1 million | 505 | 39 to 44 KiB |
+| 4 million | 795 | 47 KiB |
+| 18 million | Highest in each tenth of the time: 175, 247, 340, 344, 378, 559, 976, 589, 602, 504 | 38 to 40 KiB |
+
+The seventh tenth copied the only real tiles, which fill the packs' buffers. While the backup went from 8 to 18 million objects, the memory fell. A manifest still needs a table of
+all packs, computed at about 150 bytes each, or 300 MB for 60 TB.
+
+**The latencies of that run are void.** The host withheld 805 s of CPU time, and the GET p99 without a follower ranged from 2 to 68 ms. The lag stayed below 6.9 s even so.
+
+### Rates
+
+The first figures were 37 and 63% of a bare copy for a backup of tiles, and 58 and 29% for a restore to files. Steps of about a second explain part of that. These are ten shared vCPUs and one disk, with 4,000 tiles or 25,000 objects of 16 KiB:
+
+| Change | Before | After |
+|---|---|---|
+| Packs go to a directory with `O_DIRECT`. The page cache took 60% of the follower's profile. | 1.94, 1.94, 1.77 s, and 5.1 to 5.5 s of CPU | 1.65, 1.47, 1.45 s, and 1.8 to 2.1 |
+| A restore reads packs with `O_DIRECT`, and starts each file's writeback at once. The disk used to read, and only then write. Not measured apart. | 1.31, 1.29, 1.65 s | 1.11, 1.19, 1.33 s |
+| A node reads neighboring bodies of its log with one request. The earlier figure is from a busier hour. | 222 MB/s | 336 and 455 |
+| A restore uploads 256 small objects at a time instead of 64. | 4.2 s | 3.1 s |
+| Its uploads reuse goroutines. | Growing stacks took 19% of the profile | Not timed alone |
+
+On an idle machine of 32 vCPUs, in MB/s of 9,000 tiles:
+
+| Variant | A directory | MinIO |
+|---|---|---|
+| A bare write of the packs from memory | 2,691 | 1,232 |
+| A bare read of them | 2,506 | 2,357 |
+| Backup, 8 packs at a time | 1,225, 1,155 | 766, 649 |
+| **Backup, 16 packs** | 1,277 | 867 |
+| A bare copy of the files from memory | 1,719 | 1,500 |
+| **Restore to files, 8 windows of 4 MiB ahead** | 1,674, 1,618 | 1,526, 1,439 |
+| With 32 of 4 MiB, 8 of 16 MiB, and 6 of 32 MiB | 1,491, 1,461, 1,366 | 1,385, 1,484, 1,315 |
+
+**Wrong guess: a restore needs a deeper prefetch.** It only got slower. **A backup to a directory is limited by the one disk,** from which the nodes also read. At the two bare rates in turn, that disk copies 1,298 MB/s.
+
+FINAL
 
 | Tried, with 300,000 objects on a busy machine | Result |
 |---|---|

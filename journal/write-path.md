@@ -135,11 +135,66 @@ One node has 151% of the bare program with the same 96 requests on ext4, and 81%
 so 0.75 needs the rest to fall from 0.28 to 0.19, and no part of that rest exceeds 3 points. On tmpfs the kernel allocates, clears and fills each 4 KiB page. The mix and the three nodes
 are memory-backed too, so direct writes gain nothing there, and three nodes are saturated at the lab's rates. They did not run for ten minutes.
 
-Three gaps were found too late for a profile:
+## The gaps, measured again
 
-- The product has 0.92 on tmpfs, where the prototype had 0.85. One guess is that members which trail fill the 32 MiB of ciphertext, so that sends copy again.
-- 4 KiB PUTs are slower than in the two undisturbed runs of 993034b. Sending from 64 KiB and nonblocking calls showed no such cost when each was switched alone.
-- XFS gains little. Its journal commits each round's extent and size, and the loop device adds a thread to each request.
+The same kind of machine, at c52c758 with timers in the GET handler. Runs in which the host withheld more than a core are left out; in the worst, it took 13 of the 32.
+
+### What GETs wait for on three nodes
+
+Three nodes on 22 vCPUs, 4 s for each run. The phases are the p99 on one node during 2 s, in ms.
+
+| Share of the lab's rates | GET p99, client | Idle vCPUs | Quorum round | Reading the body | A goroutine's wait for a processor | GETs with a write-back |
+|---|--:|--:|--:|--:|--:|--:|
+| 70% | 6 | 6.0 | 2.6 | 0.6 | 0.5 | 0 |
+| 85% | 10, 10 | 3.9, 3.3 | 5.0, 4.2 | 0.7, 0.7 | 1.3, 1.3 | 0 |
+| 100% | 18, and 999 while falling behind | 1.9, 2.2 | 20, 71 | 1.7, 10 | 7.3, 29 | 0.2%, 0.9% |
+| Closed loop, which reaches 104% | 98 | 1.7 | 63 | 7.0 | 34 | 0.2% |
+
+**They wait for a processor.** The quorum round is nearly all of a GET's time in the node, and takes two to five times a goroutine's wait for a processor, since it wakes about four in turn.
+No lock, disk or batching period shows. The lab's rates are 96% of what these 22 vCPUs can do, so any slower second builds a queue. Write-backs follow that queue, and do not cause it.
+
+| Attempt | GET p99 at 100% | At 85% |
+|---|---|---|
+| None | 18, 999 | 10, 10 |
+| At most three goroutines of a node hash, encrypt or decrypt at once, which leaves five processors to the rest | 40, 217 | 9 |
+| `GOMAXPROCS=22` instead of 8, so that the kernel schedules | 36, 1,311 | |
+
+Priority cannot help an open loop at that utilization: the PUTs that yield take the connections of the GETs. Only less CPU time can. This is where it goes at 85%:
+
+| Part | Share |
+|---|--:|
+| GET: the client's socket 15.4, the read from tmpfs with its CRC 9.3 | 24.7 |
+| PUT: the write to tmpfs | 11.2 |
+| PUT: sockets, 6.1 to send, 3.7 to receive and 2.7 from the client | 12.5 |
+| PUT: MD5 9.4, AES-GCM 6.5, CRC 1.4 | 17.3 |
+| **Work on bytes** | **65.7** |
+| Go's scheduler | 4.9 |
+| Small messages between peers | 3.5 |
+| The index | 2.7 |
+| All else, of which no part exceeds 2 | 23.2 |
+
+A highest rate of 1.5 times the lab's needs 0.69 of today's CPU time, which leaves 3 points for everything but the bytes. The mix has the same limit: the
+[bare program](byte-path.md#a-bare-program) had only 1.11 to 1.15 times the rate of an earlier release.
+
+### Measuring free space
+
+Each tile made two `statfs` calls on each node, one of them on a goroutine of its own. They had 2.6% of a profile on ext4, and the wake-ups cost as much again. A disk that has
+pending bodies and 1 GiB above its reserve is now measured every 10 ms (3573a26). An idle or nearly full one is still measured for each body, which the earlier attempt below lacked.
+Without those two conditions, tiles on ext4 cost 2.57, 2.62 and 2.69 against 2.74, 2.70 and 2.88.
+
+### Small objects
+
+| PUT/s, alternating | 993034b | c52c758 | That, counting only the bytes of a write above 4.5 KB toward a limit of 32 KiB |
+|---|---|---|---|
+| 4 KiB on tmpfs | 57,724, 54,864 | 55,057, 56,936, 54,934 | 55,196, 57,493, 57,198 |
+| 16 KiB on ext4 | 5,740, 5,553 | 7,777, 6,943 | 7,020, 7,238 |
+
+**4 KiB PUTs have no regression.** The 52,000 against 57,000 above lay within the range of 993034b itself. The suspect was the limit of 64 KiB, which cuts batches at 16 such writes. Lifting it
+gains 1%, and is not kept.
+
+**Wrong guess: trailing members fill the arena of ciphertext.** In a profile of seven saturated nodes on tmpfs, 7.3 of the 7.6 points of sending went through `splice`.
+
+FINAL
 
 The cold GET p99 beside PUTs, slow clients and overload were not measured again.
 
