@@ -7,8 +7,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"plenum/internal/backup/archive"
 	"plenum/internal/backup/entrydb"
@@ -63,7 +64,8 @@ type copier struct {
 	onlyAddsHistory bool
 	// firstSegment is the number of the next segment at the start of the round.
 	firstSegment uint64
-	packWriters  *errgroup.Group
+	packWriters  sync.WaitGroup
+	packSlots    *semaphore.Weighted
 	fullGroups   chan *group
 	abort        context.CancelCauseFunc
 	// openGroup and openPack take the next change.
@@ -137,9 +139,8 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, onlyAddsH
 	defer cancel(nil)
 	c := &copier{
 		Follower: f, voters: voters, onlyAddsHistory: onlyAddsHistory, firstSegment: f.index.state.header.Number + 1,
-		packWriters: new(errgroup.Group), fullGroups: make(chan *group, 1), openGroup: new(group),
+		packSlots: f.newPackSlots(ctx), fullGroups: make(chan *group, 1), openGroup: new(group),
 	}
-	c.packWriters.SetLimit(f.options.Concurrency)
 	c.abort = cancel
 	var appender sync.WaitGroup
 	appender.Go(func() {
@@ -152,9 +153,20 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, onlyAddsH
 	c.checkError(c.planPendingKeys(ctx))
 	c.closePack(ctx)
 	close(c.fullGroups)
-	_ = c.packWriters.Wait() // They call checkError.
+	c.packWriters.Wait()
 	appender.Wait()
 	return c.openGroup.changes, context.Cause(ctx)
+}
+
+// newPackSlots returns one slot until f.pacingEnd, and Options.Concurrency from then on. A follower that keeps
+// up would otherwise copy the writes of each interval in one burst, which delays the nodes' clients.
+func (f *Follower) newPackSlots(ctx context.Context) *semaphore.Weighted {
+	slots, withheldCount := semaphore.NewWeighted(int64(f.options.Concurrency)), int64(f.options.Concurrency-1)
+	if delay := time.Until(f.pacingEnd); delay > 0 && slots.TryAcquire(withheldCount) {
+		timer := time.AfterFunc(delay, func() { slots.Release(withheldCount) })
+		context.AfterFunc(ctx, func() { timer.Stop() })
+	}
+	return slots
 }
 
 // checkError ends the round unless err is nil.
