@@ -7,9 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"plenum/internal/backup/archive"
 	"plenum/internal/backup/entrydb"
@@ -64,8 +63,7 @@ type copier struct {
 	onlyAddsHistory bool
 	// firstSegment is the number of the next segment at the start of the round.
 	firstSegment uint64
-	packWriters  sync.WaitGroup
-	packSlots    *semaphore.Weighted
+	packWriters  *errgroup.Group
 	fullGroups   chan *group
 	abort        context.CancelCauseFunc
 	// openGroup and openPack take the next change.
@@ -139,8 +137,9 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, onlyAddsH
 	defer cancel(nil)
 	c := &copier{
 		Follower: f, voters: voters, onlyAddsHistory: onlyAddsHistory, firstSegment: f.index.state.header.Number + 1,
-		packSlots: f.newPackSlots(ctx), fullGroups: make(chan *group, 1), openGroup: new(group),
+		packWriters: new(errgroup.Group), fullGroups: make(chan *group, 1), openGroup: new(group),
 	}
+	c.packWriters.SetLimit(f.options.Concurrency)
 	c.abort = cancel
 	var appender sync.WaitGroup
 	appender.Go(func() {
@@ -153,20 +152,9 @@ func (f *Follower) runCopyRound(ctx context.Context, voters *voterSet, onlyAddsH
 	c.checkError(c.planPendingKeys(ctx))
 	c.closePack(ctx)
 	close(c.fullGroups)
-	c.packWriters.Wait()
+	_ = c.packWriters.Wait() // They call checkError.
 	appender.Wait()
 	return c.openGroup.changes, context.Cause(ctx)
-}
-
-// newPackSlots returns one slot until f.pacingEnd, and Options.Concurrency from then on. A follower that keeps
-// up would otherwise copy the writes of each interval in one burst, which delays the nodes' clients.
-func (f *Follower) newPackSlots(ctx context.Context) *semaphore.Weighted {
-	slots, withheldCount := semaphore.NewWeighted(int64(f.options.Concurrency)), int64(f.options.Concurrency-1)
-	if delay := time.Until(f.pacingEnd); delay > 0 && slots.TryAcquire(withheldCount) {
-		timer := time.AfterFunc(delay, func() { slots.Release(withheldCount) })
-		context.AfterFunc(ctx, func() { timer.Stop() })
-	}
-	return slots
 }
 
 // checkError ends the round unless err is nil.

@@ -93,8 +93,6 @@ type Follower struct {
 	isSynchronized bool
 	// mayLackHistory means that the log has a change for which mayHaveHistory holds, and no comparison has followed it.
 	mayLackHistory bool
-	// pacingEnd is the time until which the current pass copies one pack at a time.
-	pacingEnd time.Time
 	// failures has the keys that the current round could not copy, with the causes.
 	failures map[string]string
 
@@ -190,7 +188,6 @@ func (f *Follower) Run(ctx context.Context) error {
 				"size", humanize.IBytes(uint64(header.ByteCount)), "pass", time.Since(started).Round(time.Millisecond))
 		}
 		isFirst = isFirst && err != nil
-		f.pacingEnd = started.Add(delay + f.options.Interval*3/4)
 		if ctxtime.Sleep(ctx, delay-time.Since(started)) != nil {
 			return nil //nolint:nilerr // The same.
 		}

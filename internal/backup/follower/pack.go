@@ -62,20 +62,17 @@ func (c *copier) addPiece(ctx context.Context, added piece, size int64) {
 	c.openGroup.contentBytes += size
 }
 
-// closePack starts the copy of the open pack, once it has a slot.
+// closePack starts the copy of the open pack, once fewer than Options.Concurrency are in progress.
 func (c *copier) closePack(ctx context.Context) {
 	p := c.openPack
 	if c.openPack = nil; p == nil || ctx.Err() != nil {
 		return
 	}
-	if c.packSlots.Acquire(ctx, 1) != nil {
-		return
-	}
 	p.group.packs.Add(1)
-	c.packWriters.Go(func() {
-		defer c.packSlots.Release(1)
+	c.packWriters.Go(func() error {
 		defer p.group.packs.Done()
 		c.checkError(p.copyContent(ctx))
+		return nil
 	})
 }
 
