@@ -115,7 +115,30 @@ On an idle machine of 32 vCPUs, in MB/s of 9,000 tiles:
 
 **Wrong guess: a restore needs a deeper prefetch.** It only got slower. **A backup to a directory is limited by the one disk,** from which the nodes also read. At the two bare rates in turn, that disk copies 1,298 MB/s.
 
-FINAL
+With all of that, at 413e446, in MB/s. Each row is one run.
+
+| Objects, target | Backup / bare / rclone | To files / bare | To a cluster / `plenum bench` / rclone |
+|---|---|---|---|
+| 12,000 tiles, a directory, the nodes in memory | 1,964 / 2,975 / 1,273 | 953 / 2,123 | 1,097 / 1,176 / 1,011 |
+| 9,000 tiles, a directory | 542 / 2,566 / 1,100 | 1,552 / 1,736 | 606 / 694 / 433 |
+| 9,000 tiles, MinIO | 371 / 372 / 380 | 1,534 / 1,673 | Stopped at the run's time limit |
+| 30,000 of 16 KiB, a directory | 511 / 2,316 / 131 | 389 / 359 | 178 / 154 / 90 |
+| 30,000 of 16 KiB, MinIO | 433 / 856 / 24 | 381 / 386 | 187 / 147 / 69 |
+
+The 542, 371 and 372 are a third to half of the same steps in the table before, and the 953 is little more than half. The host withheld no CPU time. A stall of the virtual disk is a guess, and was not verified.
+**The remaining gap** is a backup to a directory, at 66% with the disk to itself. Each of the 16 streams reads, copies and writes in turn, and a node reads the bodies of a request one at a time.
+`plenum bench` and rclone have 64 requests in flight, and a restore of small objects 256.
+
+### Viewers
+
+A tenth of the lab's load, in periods of 9 or 10 s, on three memory-backed nodes with 20,000 objects. The follower writes to a disk. The figures are the GET p99 in ms.
+
+| Machine | No follower | **As built** | One pack at a time for three quarters of each interval |
+|---|---|---|---|
+| 32 idle vCPUs, 8 for the follower | 1.50, 1.54, 1.47 | 1.76, 1.50, 1.47 | 1.82, 1.47, 1.63 |
+| 10 vCPUs, 2 for the follower, eight packs | 1.12, 1.02, 1.31 | 1.15, 1.12, 1.31 | 0.88, 1.31, 1.34 |
+
+**Wrong guess: the burst of each pass delays viewers.** Pacing gained nothing, and was removed; the commit "Copy one pack at a time while the follower keeps up" has it.
 
 | Tried, with 300,000 objects on a busy machine | Result |
 |---|---|

@@ -194,7 +194,38 @@ gains 1%, and is not kept.
 
 **Wrong guess: trailing members fill the arena of ciphertext.** In a profile of seven saturated nodes on tmpfs, 7.3 of the 7.6 points of sending went through `splice`.
 
-FINAL
+### The final ratios
+
+`write_cost.sh` at 413e446, in three alternating runs of 2 s. The first pair on tmpfs touched new memory. This host's disk took about 1,000 PUTs a second, against 1,400 for the runs above.
+
+| Case | 993034b | 413e446 | Ratio of medians | Aim |
+|---|---|---|--:|--:|
+| Tiles on ext4 | 4.32, 3.59, 3.43 | 3.03, 2.87, 2.94 | 0.82 | 0.75 |
+| The same in signed chunks | 3.94, 3.71, 3.67 | 2.98, 3.05, 3.07 | 0.82 | 0.75 |
+| Tiles on tmpfs | 7.48, 3.10, 3.18 | 5.57, 2.94, 2.68 | 0.93 | 0.75 |
+| The 10:1 mix on tmpfs, GET/s | 11,642, 16,277, 16,372 | 15,029, 18,766, 19,156 | 1.15 | 1.35 |
+
+The ratio on ext4 is worse than the earlier 0.76, although one change since then gained 5% by itself. The two were not run on one host. A slower disk leaves more idle time, in which
+the monitor and the wake-ups cost more for each byte; that cause is a guess. These are the shares of seven nodes on ext4 and four shared vCPUs, before 3573a26:
+
+| Part | Share |
+|---|--:|
+| Sockets: segments 13.9, the client 1.9 | 15.8 |
+| MD5 7.0, AES-GCM 8.6, CRC 1.1 | 16.7 |
+| The body's write and sync | 7.3 |
+| The log and its mirror | 4.6 |
+| Small messages: the authorization round, the frames' headers and the replies | 12.2 |
+| Go's monitor, which wakes every 20 µs while threads block in syncs | 11.0 |
+| Go's scheduler | 8.2 |
+| All else, of which no part exceeds 1.3 | 24.2 |
+
+The monitor's cost is for each process and not for each byte, so seven nodes on one machine overstate it. Fewer messages need larger batches, which [gained nothing](#what-did-not-help).
+
+**XFS meets its aim** on a loop device with direct I/O: 1,596, 1,317 and 1,289 MB/s against the bare program's 1,616, 1,244 and 1,263. The device gets 2,300 writes and 650 flushes for each GB,
+against 6,100 and 270. Sixteen writers gave 1,591, 1,381 and 1,422, and rounds of 4 to 8 MiB 0.96 times the rate, so neither is kept.
+
+**Three nodes do not sustain the lab's rates.** Over 60 s they served 18,596 of 21,143 requests a second without an error, and the GET p99 grew to 8.9 s. The host withheld 0.5 vCPUs.
+A run of 4 s is too kind, because overwritten bodies are freed only after 6 s, and punching them out of tmpfs took 5.8% of a profile of overwrites. Ten minutes at that rate were therefore not run.
 
 The cold GET p99 beside PUTs, slow clients and overload were not measured again.
 
