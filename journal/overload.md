@@ -87,4 +87,8 @@ Writes, refusals and the reads' minimum take about 95% of those three vCPUs, so 
 first runs touched new memory; there was no control with the writer alone.
 
 **Through the gateway the target is missed.** Its log showed reads that had queued for almost a second being moved as overdue, so that they began their wait again: 2,516 and 4,280 failovers.
-A request now stays while all nodes refuse. That change has a test, and was not measured.
+A request now stays while all nodes refuse. That change has a test, but no valid measurement: in two pairs of runs the gateway shared two cores with the generator, and was itself the limit.
+Writes then timed out in three of the four runs, because the gateway has no priority for them.
+
+The final code served 2,132 GETs and 241 PUTs a second of the mix at 1.7 times its highest rate, with no GET above 1.6 s. A pause of all nodes for 0.5 s, at about two thirds of that rate, refused nothing.
+An overload over HTTP/2 has not been run.
