@@ -138,7 +138,7 @@ A tenth of the lab's load, in periods of 9 or 10 s, on three memory-backed nodes
 | 32 idle vCPUs, 8 for the follower | 1.50, 1.54, 1.47 | 1.76, 1.50, 1.47 | 1.82, 1.47, 1.63 |
 | 10 vCPUs, 2 for the follower, eight packs | 1.12, 1.02, 1.31 | 1.15, 1.12, 1.31 | 0.88, 1.31, 1.34 |
 
-**Wrong guess: the burst of each pass delays viewers.** Pacing gained nothing, and was removed; the commit "Copy one pack at a time while the follower keeps up" has it.
+**Wrong guess: the burst of each pass delays viewers.** Pacing gained nothing, and was removed (its code is in ce39ea1).
 
 | Tried, with 300,000 objects on a busy machine | Result |
 |---|---|
