@@ -54,7 +54,7 @@ The model has no forks. Scripted tests on the real code cover forks and resets.
 |---|---|
 | The model, with purges, lost disks and concurrent operators | 200,000 seeds with 457,907 changes of the voters and 7,592 purges are linearizable |
 | The model without one of 11 rules | The search finds 5, and scripted schedules the other 6 |
-| The simulation, seeds 50,000 to 50,303 | All 304 pass. The first 154 have 9 to 72 memberships each. |
+| The simulation, seeds 50,000 to 50,403 | All 404 pass. The first 154 have 9 to 72 memberships each. |
 | Seeds 90,000 to 90,059, without anti-entropy | All 60 pass. Of the first 12, 4 fail if rounds of earlier members count, and 7, 4 and 1 without the transfer of records, promises and votes. None of 24 needs the rule for a missed transfer. |
 | `scripts/check-safeguards.sh` | Each of the 9 patches `members-*` fails a scripted test |
 | `scripts/bench/members.py -- --scale 0.2`, with 50,000 keys of 1 to 4 KiB; one run, all processes on ten shared cores | 1,408,340 requests, none failed or wrong. Three to seven nodes took 38 s, a replacement 24 s, and two removals 26 s. The p99 of GETs was 11 ms before, and 233 ms in the worst second, while four nodes copied on the same cores. |
