@@ -303,6 +303,14 @@ Three nodes with eight quiet vCPUs each had their share of the lab's GETs and al
 
 Two of the three runs are within 1 ms of their control. Each node coordinates a third of the time here, and then allocates 4.5 KB for an object instead of 1.9.
 
+**DeleteObjects shares that limit,** with the deletes of peers counted on arrival. One node with six vCPUs had a node's share of the lab's GETs, while nine clients deleted 1.3 million of its 6 million objects.
+The second pair of runs was disturbed. Neither build is unharmed, but that node coordinates everything.
+
+| | cd7384f | New |
+|---|---|---|
+| Deleted/s | 113,000; 44,000 | 64,000; 51,000 |
+| GET p99 without and with the deletes, ms | 1.8, 6.4; 5.9, 21.5 | 1.5, 3.5; 3.9, 6.0 |
+
 ### At full size
 
 Seven separate machines deleted 41,000 a second at 28cb6f7, with a level count of 620,000 tombstones and 26 to 43% of their CPU time idle. A batch has three syncs, usually the retry of a denied key, and waits for the slowest member.

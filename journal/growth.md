@@ -67,10 +67,12 @@ The PUT rate also gained from the [table bounds](catch-up.md), which were not me
 The medians meet the limit of 1.25 times, and the first pair misses it with 1.29. Other jobs kept the machine's remaining 22 vCPUs busy. That probably explains the 18.4 ms, so the 32.8 ms of the one old run may be too high as well.
 
 With 470,000 cached files in one directory, a start on eight vCPUs took 2.15, 1.98 and 2.17 s, and 1.79, 1.79 and 1.74 s once it neither sorted through pointers nor locked twice for each intact file. On two busy vCPUs it takes about 4 s.
-Of its CPU time, `stat` is 1.6 s on all cores. Two listings, the files' usage from the index, and the rest take 0.4 s each on one core. Several disks list at the same time. The GET p99 with that many files was not measured through S3.
+Of its CPU time, `stat` is 1.6 s on all cores. Two listings, the files' usage from the index, and the rest take 0.4 s each on one core. Several disks list at the same time. The GET p99 with that many files was not measured through S3, nor a start with an index outside the page cache.
 
 ## What still grows
 
 - A start calls `stat` on every body file [before it votes](bug-partial-copy-votes-for-missing-bodies.md). With uncached inodes that is bound by the disks.
 - 470,000 body files add 50 ms of CPU time to each garbage collection, for the pointers of their map.
+- The log swings between one and two times its live decisions. At full size it grew from 19.5 to 25.7 GB in an hour at a level object count, which misses the 5% that `day` allows with 8-byte bodies.
+  Staying within that would take about 200,000 copies a second.
 - The scrub's ceiling of 50 MB/s reads 500 TB in 116 days.
