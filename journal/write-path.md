@@ -226,6 +226,7 @@ against 6,100 and 270. Sixteen writers gave 1,591, 1,381 and 1,422, and rounds o
 
 **Three nodes do not sustain the lab's rates.** Over 60 s they served 18,596 of 21,143 requests a second without an error, and the GET p99 grew to 8.9 s. The host withheld 0.5 vCPUs.
 A run of 4 s is too kind, because overwritten bodies are freed only after 6 s, and punching them out of tmpfs took 5.8% of a profile of overwrites. Ten minutes at that rate were therefore not run.
+Ten minutes at 1,500 requests a second, on three vCPUs that other jobs also used, had no error and a GET p99 of 96 ms.
 
 The cold GET p99 beside PUTs, slow clients and overload were not measured again.
 
