@@ -320,3 +320,9 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | `TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack` | It drops the query with which its earlier read would now bypass the write-back. The assertions are unchanged, and fail without the check for a purge. |
 | `TestDeleteBucketWithALateMarkSucceedsInItsFirstRetry` (renamed), `TestSlowWriteCancelsALaterMark` | They hold the mark instead of the listings, which no longer delay it. The assertions are unchanged. |
 | `TestReadDoesNotWaitForTheHungDiskOfAFailedWrite`, `TestDeleteBucketWithSlowListingsSucceedsAtOnce` | No longer expected to fail. The first allows 0.5 s instead of 2 s, and has more cases. |
+
+## A hold that missed the certification from changes
+
+`TestResumptionWaitsForOneOfTwoSlowMembers` failed in a quarter of its runs after c6e277c. It made two members slow by holding their `Summarize` requests. But a node that had verified one of them
+while the test's cluster formed now certified it with `Scan`, and voted. In 32 runs with a diagnostic, each of the 23 such voters had a position for one of the two, and held the write.
+The hold now covers both methods, the assertions are unchanged, and 64 runs passed.

@@ -100,9 +100,9 @@ func (s *script) checkResumeQuorum(quorumSize, limit int) {
 	s.requireFinalValue(key, "later")
 }
 
-// holdCertification makes member seem to lag: the passes over it do not end.
+// holdCertification makes member seem to lag: neither a pass over it nor a listing of its last changes ends.
 func (s *script) holdCertification(member int) *testcluster.Rule {
-	return s.Hold(testcluster.Requests("Summarize").To(member))
+	return s.Hold(testcluster.Requests("Summarize", "Scan").To(member))
 }
 
 func TestSlowMemberDelaysTheResumptionOnlyBriefly(t *testing.T) {
