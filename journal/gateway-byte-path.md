@@ -77,8 +77,10 @@ A profile of the mix through the gateway, with seven nodes on seven cores, shows
 
 The gateway took 223 µs for a request of the mix, and 203 for a GET, so it has no cost that is particular to the mix. The largest that could be removed is the copy of the first 256 KiB, with 3.5% of the cores, and it is what lets a failed download start again.
 
-On 22 idle cores, ed26f7f served 2.55, 2.47 and 2.36 times the GETs of SeaweedFS, the best other store, in [alternating runs](../docs/performance.md#gateway). **The target of 3 times is missed.** It would be 20,600 a second,
+On 22 idle cores, ed26f7f served 16,650, 17,261 and 16,210 GET/s through the gateway: 2.55, 2.47 and 2.36 times as many as SeaweedFS, the [best other store](../docs/performance.md#gateway), in alternating runs. **The target of 3 times is missed.** It would be 20,600 a second,
 and the nodes served 19,400 without any gateway. The gateway took 5.5 of the 22 cores, at 300 µs a request, and returned some of that through cache affinity. So the target needs cheaper PUTs first, or machines of their own for the nodes.
+
+On another such machine, 65e7011 served 15,800 through the gateway, or 2.3 times, and 18,700 directly. Both are 4 to 5% lower, and the two builds were not alternated.
 
 ## Each operation
 
