@@ -301,6 +301,8 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 | The default seeds of `test/fault` | Stricter: the second one uses versions. |
 | Four tests and two safeguards, for the set of members in the gossip (5824572) | Only their set-up, and the text that the patches match |
 | `TestOverloadedReadEndsAfterOneSecond` | The mark is gone, the bound is unchanged, and it also runs at ten times the highest rate. Its simulated resource is now declared to be the CPU. Any other resource keeps the bound of 2.1 s in `TestOverloadIsServedAtTheHighestRateWithBoundedDelay`. |
+| The same test, as the reviewer sees it | **Narrower.** The expected failure had a resource of any kind, and the passing test only the CPU. |
+| Each other change up to 65e7011, also those that their authors list below | As strict or stricter. The tests of the backup's copies require more, and the bounds in `batch_delete_test.go` and `scheduler/window_test.go` follow constants of the design. The test of the send buffer went with its code. |
 
 ## Expiry beside a slow member
 

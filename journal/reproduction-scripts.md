@@ -12,6 +12,9 @@ A script whose set-up no longer works was not judged by its replacement alone. T
 | Fails, as at 993034b, and is a limit of the [fault model](../docs/consistency.md#fault-model) | 3 |
 | Fails because of a defect in the client, s5cmd | 1 |
 
+A second run, of 1595240, had the 67 passing scripts outside the area of limits, and 20 of the adapted copies. All passed. Three of the copies first timed out waiting for `Healthy`, probably because the shared disk
+was less than 10% free, and passed on another file system.
+
 ## Pass unchanged
 
 | Area | Scripts |
