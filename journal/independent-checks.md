@@ -3,7 +3,7 @@
 A model that wrote none of these features tested them on seven real processes, with a recorder and a checker that share no code with the product or with `test/history`.
 The machine was heavily loaded, so these runs say little about latency.
 
-The last check was of 01fa41b: 176,000 requests of three workloads under faults, through nodes and gateways, and two runs of the test of the byte path. No answer was wrong.
+The last check was of 01fa41b: 176,000 requests of three workloads under faults, through nodes and gateways, and two runs of the test of the byte path. No answer was wrong. [Later checks](power-loss-checks.md) added power losses.
 
 ## Versions
 
