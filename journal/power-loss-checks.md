@@ -22,7 +22,7 @@ No run had a violation.
 | 1595240 | 3 to 8 | None: growth to seven, the replacement of all first members, and a reduction to five. Beside it, none of 90,278 GETs and PUTs at 300 a second failed. | 75,000 |
 
 **The last check** was of ab8f7f6, through two gateways. Seven nodes had 27 faults of all the kinds above, and 90,014 operations with versions, locks and tiles. A second run had 23,177 operations beside changes of the members and faults.
-Neither had a violation, and all 36 errors that were planted in the first were reported. The [earlier checker](independent-checks.md), which shares no code with this one and also skews clocks, found none in 38,259 requests for versions and locks.
+Neither had a violation, and all 36 errors that were planted in the first were reported. The [earlier checker](independent-checks.md), which shares no code with this one and also skews clocks, found none in 38,259 requests for versions and locks, and in 71,590 others. A first run of the latter was cut off by the tester's timeout: for at least 20 s one node still had 17 more tombstones than its peers.
 
 After faults, the last tombstones were purged 50 to 60 s after the load had ended. In the last run a wait of 60 s timed out, and the status that followed showed none on the one node that was noted. Without faults that took 13 s.
 
