@@ -93,7 +93,7 @@ One machine cannot hold those objects, so the cluster is again seven servers and
 
 ## The table of the third run
 
-The build was ed26f7f for the first four rows, and 28cb6f7 for the others, on the same data. The flags were `--lab-spacing --warm --phase 60s --gateway-port 8080`. The hosts stole
+The build was ed26f7f for the first four rows, 28cb6f7 for the fifth and 7642bcb for the rest, on the same data. The flags were `--lab-spacing --warm --phase 60s --gateway-port 8080`. The hosts stole
 under 1% when the machines started, and later up to 67% of single machines for tens of seconds. **No request failed and no answer was wrong,** in 180 million requests of the first build.
 
 | Phase | Took | Limit | Half / 90% / last | Computing, on disk, idle, stolen | Why the last were last |
@@ -102,7 +102,10 @@ under 1% when the machines started, and later up to 67% of single machines for t
 | One node copies 80 million missed writes | 394 s | 32 s | Not recorded | The returning node: 59%, 8%, 32%, 1%. Donors: 45 to 49%, 7%, 36 to 45%, 2 to 12% | |
 | GET during that catch-up | p50 10 ms, p99 80. The control had 113, and the next two minutes 18. | 6.8 ms, 16 | Worst second 819 ms | One generator lost 16% during the catch-up, and 38% during the control | Stolen time. The verdict `met` therefore says nothing about harm. |
 | `day`: 3,605 s, 159 million requests, six faults, 120 scan transfers, 708,000 recorded operations | GET p50 8 to 9 ms, p99 100, slowest 7.8 s | The same | The generators' p99s: 55 and 451 ms | Servers: 45 to 52%, 7%, 30 to 44%, 3 to 18% | See below |
-| Expiry of 40 million objects, collection included | 935 s, or 43,000 a second. GET p99 27.6 ms against 20.0. | 800 s is the target | Level, with 0.6 to 0.8 million tombstones | In a spot check 26 to 43% idle | Waiting: six batches were in flight, and each took about 0.3 s |
+| Expiry of 40 million objects, collection included | 935 s, or 43,000 a second. GET p99 27.6 ms against 20.0. | 800 s is the target | Level, with 0.6 to 0.8 million tombstones | 56 to 67%, 5%, 26 to 33%, 0 to 12% | Probably waiting: six batches were in flight, and each took about 0.3 s |
+| Expiry with 16 batches in flight, for three minutes, driven by hand | 48,000 a second. GET p99 35 ms against 19 on the undisturbed generator. | | Level | 61 to 68%, 5%, 22 to 27%, 2 to 10% | Not attributed. The rate rose by a ninth, and the harm by more. |
+| An empty disk copies 148 million objects, driven by hand. **Half** the lab's load began after 108 s. | 666 s, or 222,000 a second. The target is 150,000. | 59 s (a) | 345,000 a second in a spot check without load | That node: 50%, 7%, 27%, 16%. Donors: 37 to 42%, 8%, 43 to 47%, 3 to 11% | The GET p99s were 18 and 38 ms, and 15 and 113 in the minute after it |
+| `scan` of all seven stores after all of that | 313 s; 148,372,468 records with one hash | | | | |
 
 - **The load started without a refusal,** so the 503s of the second run needed its slow hosts. A restart took 0.96 s, and the repair of 30 keys 3.9 s and 0.44 MB.
 - **`day` missed three limits.** Requests took over 1 s on four occasions.
@@ -112,6 +115,8 @@ under 1% when the machines started, and later up to 67% of single machines for t
   - Two requests were slow at once on two nodes, which was not analyzed.
 - **Memory does not grow, although the verdict says so.** The peaks by thirds were 1.74, 1.82 and 2.04 GiB. All nodes peaked in the five minutes of that generator's backlog, and had 1.3 to 1.5 GiB in the first and the last ten minutes.
 - **Disk use did not level off:** 33.1, 35.6 and 38.0 GB. The index stayed at 11.5 GB. The log grew by 6 GB an hour, since dead decisions are dropped only when they are half of all. At this rate that takes about three more hours.
+- **The empty disk needed three attempts.** The first copied 46,000 records a second, because the new pacing of links took the tunnels' large segments for congestion (9075aca). The second was a restart
+  in the middle of that copy, and fetched the partly copied range by key, at 28,000 a second (1595240). In the third, `plenum_repair_pulled_records_total` stood still for 25 s while records were stored, which is unexplained.
 
 ## The fourth question
 
