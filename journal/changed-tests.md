@@ -328,3 +328,7 @@ It compared each test of those eleven rows with its form at 993034b. None still 
 `TestResumptionWaitsForOneOfTwoSlowMembers` failed in a quarter of its runs after c6e277c. It made two members slow by holding their `Summarize` requests. But a node that had verified one of them
 while the test's cluster formed now certified it with `Scan`, and voted. In 32 runs with a diagnostic, each of the 23 such voters had a position for one of the two, and held the write.
 The hold now covers both methods, the assertions are unchanged, and 64 runs passed.
+
+A second reader, who ran nothing, found that change as strict. Of the other changes since ed26f7f, these check less or something else. A batch delete may now wait 3 s for a trailing member
+instead of 250 ms. `TestRunBuilderEqualsInsertions` no longer compares tree shapes. `TestReadThatSpansPurgeDoesNotShareAnEarlierWriteBack` does not cover the repeated query.
+Whether the tests of link pacing cover 10 Gbit/s and long links, as the removed `TestSendBufferOfADonorFollowsItsLink` did, is unconfirmed.

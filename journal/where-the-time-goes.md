@@ -123,3 +123,16 @@ under 1% when the machines started, and later up to 67% of single machines for t
 On one machine, a power loss is a file system that is shut down, and all nodes share one kernel and one clock. Does a recorded history stay correct when separate machines lose
 their unsynced writes and their connections end without a reset: one, three, four and all seven at once? And does a request through a gateway fail when a machine is silently cut off or frozen?
 The load is small, so seven servers with two cores and one client with four are enough.
+
+The build was 0f783de, and this is one run of six minutes. `test/fault/cmd/record` sent tiles, versions and locks through two gateways.
+
+- **The history has no violation** in 80,111 operations, which include reading everything through every node, and again from each node alone. The checker found all 12 planted errors.
+- For the first two minutes `plenum bench` added 150 requests a second. One node after another was cut off from everyone, paused, lost its power, and was cut off from its peers; then three lost their power.
+  **None of its 18,731 requests failed.** The worst second's GET p99 was 258 ms. One GET took 1.08 s, about 5 s after the single power loss, and was not attributed.
+- Then the disks were limited to 600 operations a second, and these followed:
+
+| Power loss | Without an acknowledged PUT | Of that, after the start or the end of the partition |
+|---|--:|--:|
+| All seven, twice | 4.7 and 4.6 s | About 1.5 s |
+| Four, while they were cut off | 17.6 s | 0.5 s |
+| All seven during a partition, and one stayed off | 36.5 s | 31 s |
