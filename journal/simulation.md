@@ -364,3 +364,11 @@ it left out the tests of `internal/repair`, and its timeout of 3 minutes was clo
 | Quarantine | `quarantine`; `joining-refuses-writes` | 15; 1 |
 
 The 13 finer safeguards of those rules, from `pending-fork` to `quarantine-batch-sync`, ran against selected scripted tests only. Each failed at least one.
+
+## 3,196 seeds at 0f783de
+
+The ranges began at 20,000 (567 seeds), 60,000 (447), 95,000 (260), 120,000 (220), 320,000 (349), 520,000 (353), 1,020,000 (291), 2,020,000 (251) and 3,020,000 (458). Two failed, and neither is diagnosed.
+Each ended at that failure, so its later checks did not run.
+
+- **320283**, three nodes: after the faults, one record is `Provisional` on node 1 and not on node 0. All else is equal.
+- **3020194**, seven nodes: the operator's `history join` on node 2 is refused, because that history "began on this disk, and no other member has voted in it". The advice of the status, which fcefff9 changed, is the first suspect.
